@@ -37,13 +37,56 @@ originals. So a save makes the period's folder, and each rank looks for the newe
 
 A check before each write would not do, since a rank can be paused between the check and the write.
 
-- **Names.** Each call that changes a name takes its path through a link to `/` that belongs to the attempt.
+- **Names.** Each call that changes a name takes its path through a link to `/` that belongs to the attempt, its *gate*.
   A rollback removes the link, so the check and the change are one call.
 - **Open files.** A rollback replaces each file that was being written by a copy, so late writes reach a file with
   no name. It mends the file in place only if all its writers ran on this machine and have ended.
 
-The rollback is fenced in the same ways, since its worker can be paused too. A call that has already passed the
-link, such as a rename on its way to a file server, cannot be stopped. No network file system was tried.
+The rollback is fenced in the same ways, since its worker can be paused too.
+
+### Requests that arrive late
+
+The gate alone was not enough. An NFS client follows a path itself, and then sends the handles of the folders. If its machine is cut off,
+it repeats that request until the network returns. A late removal or rename would then hit the replay's file, and a late `O_TRUNC` would empty it.
+
+| Option | Verdict |
+|---|---|
+| Wait before the rollback | No wait is long enough |
+| Note each call before it is sent, and fail the job if a lost rank has one open | A pause at the wrong moment would end the job |
+| Have the stale rank report a call that returns after its gate has closed | Its machine may die first, and the replay may have read the damage |
+| Have every request name a folder that the rollback removes | Chosen. The server itself refuses the request |
+
+That folder is the attempt's *stage*. A removal is a rename into it, and a rename is two. A new file is linked out of it. A length or a mode
+changes through a descriptor, after the rank is noted as a writer, so the rollback gives the name to a copy. Even a call that is bound to fail
+is never sent, since it might succeed later: the rank works out its error from what it can read.
+
+A file that was made in the stage would inherit the stage's group, access list and Lustre stripes. So it begins as a hidden draft in its own
+folder, and passes through the stage to its name. That first step cannot be fenced, and may leave an empty draft. Nor can `chmod` of an older
+folder, since its request names only that folder, and a rollback cannot replace a folder that others use. Neither touches a file.
+
+No NFS server was at hand. The test stops a process with `ptrace` at each of its requests in turn, opens the folders that the request names,
+and makes the call with those descriptors after the rollback. It does the same to a rollback, after the next attempt's replay.
+
+## Resuming an export
+
+A resumed job first had a store of its own. It undid the old job's changes if the notes were still there, and else refused files whose times were after the export.
+So an export was useless once its job had saved again, a missing output went unnoticed, and an export could not be resumed a second time.
+
+| Option | Verdict |
+|---|---|
+| Copy the outputs into each export | Each export would cost all the output so far |
+| Keep every period | A model that rewrites its restart file would keep every version |
+| Keep one period for each export, and merge the later ones into it | Chosen. It holds at most the files as they were then, and an append still costs nothing |
+
+A resumed job now carries on in the same store, with attempts that outrank all earlier ones, so a resume is a rollback. The rule about times is gone.
+The driver asks the leader for its exports and its saved checkpoint, and marks those in the store. Nothing is dropped without its mark, so a driver that is late costs only room.
+An export that is under way may be of an older checkpoint than the saved one, so meanwhile the mark stays at the last export.
+
+At each save a rank lists the versions of the paths that it has changed. Those lists are merged too, and a resume compares them with the files before it undoes anything.
+They could not be a part of the images, since a rank that has ended has none. A resume without the store is refused, since it could not tell which files are later ones.
+
+One trap was that a rollback gives a name to a copy, while an export's period still holds the old file, to which a stale rank may write.
+So a rollback ends by making the earlier periods speak of the copy. The seeded test now also exports, kills the merging, and twice resumes an old export.
 
 ## The costs
 

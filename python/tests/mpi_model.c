@@ -26,6 +26,18 @@ static void make_trouble(const char *mode, int rank) {
     if (!strcmp(mode, "deaf")) MPI_Recv(0, 0, MPI_INT, MPI_ANY_SOURCE, 99, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
 }
 
+/* Each history file is closed for good, and each restart file replaces the last. */
+static void write_history(int step, long long state) {
+    char name[32];
+    sprintf(name, "log.history.%d", step);
+    for (int is_restart = 0; is_restart < 2; is_restart++) {
+        FILE *file = fopen("draft", "w");
+        fprintf(file, "%lld\n", state);
+        fclose(file);
+        rename("draft", is_restart ? "log.restart" : name);
+    }
+}
+
 int main(int argc, char **argv) {
     int rank, size, steps = atoi(argv[1]);
     const char *mode = argv[2];
@@ -60,6 +72,7 @@ int main(int argc, char **argv) {
         printf("%d %d %lld\n", rank, step, state);
         fprintf(log, "%d %lld\n", step, state);
         fflush(log);
+        if (!strcmp(mode, "history") && rank == 1 && step % 20 == 0) write_history(step, state);
         /* What is only printed may differ in a replay. */
         if (rank == 0 && step % 10 == 0) fprintf(stderr, "clock %ld\n", (long)clock());
         usleep(5000);

@@ -6,7 +6,7 @@ import signal
 import sys
 import time
 from contextlib import suppress
-from subprocess import TimeoutExpired
+from subprocess import DEVNULL, TimeoutExpired
 
 import pytest
 from support import HERE, Cluster, children, finish, is_running, run, start, wait_for
@@ -87,8 +87,8 @@ def pause_a_machine(job):
     wait_for(lambda: not any(map(is_running, ranks)))
 
 
-def export(job, folder):
-    command = start("export", "job", folder, "--cluster", job.cluster.folder)
+def export(job, folder, *options):
+    command = start("export", "job", folder, *options, "--cluster", job.cluster.folder)
     for doublings in range(9):
         job.release(0.2)
         with suppress(TimeoutExpired):
@@ -190,6 +190,35 @@ def test_a_resume_undoes_what_was_written_after_the_export_and_a_driver_can_be_r
     resume = "--name", "job", "--resume-from", tmp_path / "export"
     own_cluster.run("mpirun", *resume, *words, cwd=tmp_path)
     assert results(tmp_path, "")[1] == expected[1]
+
+
+def test_old_exports_are_resumed_unless_an_output_is_missing(model, own_cluster, tmp_path):
+    words, plain = ("-n", 4, model, MODEL_STEPS, "history"), tmp_path / "plain"
+    plain.mkdir()
+    reference = start("mpirun", "--reference", *words, cwd=plain, stdout=DEVNULL, stderr=DEVNULL)
+    with HeldJob(own_cluster, tmp_path, *OFTEN, *words) as job:
+        wait_for(lambda: job.release() or (tmp_path / "log.history.20").exists())
+        export(job, tmp_path / "once")
+        export(job, tmp_path / "often", "--every", 1)
+        wait_for(lambda: job.release() or len(own_cluster.events("job", "exported")) > 3)
+        own_cluster.run("export", "job", "--stop")
+        for _ in range(2):
+            job.advance("checkpoint")
+        pause_a_machine(job)
+        job.advance("checkpoint")
+        own_cluster.run("cancel", "job")
+
+    with HeldJob(own_cluster, tmp_path, *OFTEN, "--resume-from", tmp_path / "often", *words) as job:
+        wait_for(lambda: job.release() or own_cluster.events("job", "imported"))
+        job.advance("checkpoint")
+        own_cluster.run("cancel", "job")
+    resume = "mpirun", "--name", "job", "--resume-from", tmp_path / "once", *words
+    (tmp_path / "log.history.0").rename(tmp_path / "aside")
+    assert "/log.history.0` is missing" in own_cluster.run(*resume, cwd=tmp_path, code=1)[1]
+    (tmp_path / "aside").rename(tmp_path / "log.history.0")
+    own_cluster.run(*resume, cwd=tmp_path)
+    assert reference.wait() == 0
+    assert results(tmp_path, "")[1] == results(plain, "")[1]
 
 
 def test_a_replay_that_sends_other_bytes_fails_the_job(model, own_cluster, tmp_path):

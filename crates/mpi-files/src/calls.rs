@@ -1,23 +1,23 @@
 //! What each system call does to files, and so what must be kept before it is made.
 #![allow(unsafe_code)]
 
-use std::ffi::{CStr, CString, OsStr};
+use std::ffi::{CStr, OsStr};
+use std::io;
 use std::ops::Range;
-use std::os::fd::{BorrowedFd, RawFd};
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::fd::{BorrowedFd, IntoRawFd, RawFd};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use libc::{c_int, c_long};
-use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, fstat, stat, tell};
-use stencil_paths::resolve;
+use rustix::fs::{Mode, OFlags, RenameFlags, fcntl_getfl, tell};
 
 use self::Effect::*;
 use self::PathAt::{Plain, Relative};
-use crate::Recorder;
+use crate::descriptors::{identity, is_lasting, link_to, status_of};
 use crate::recorder::is_stored;
 use crate::system_call::Call;
+use crate::{Recorder, names};
 
 /// Which argument is a path.
 #[derive(Clone, Copy)]
@@ -53,8 +53,10 @@ pub enum Effect {
     Open(PathAt, Option<c_int>),
     Write(usize, Bytes),
     Truncate,
-    Make(PathAt),
-    Remove(PathAt),
+    MakeFolder(PathAt),
+    MakeLink(PathAt),
+    /// The flags follow the path, unless they are given here.
+    Remove(PathAt, Option<c_int>),
     Rename(PathAt, PathAt),
     SetMode(PathAt),
     Map,
@@ -84,12 +86,13 @@ pub const WATCHED: &[(c_long, &str, Effect)] = table! {
     SYS_openat => Open(Relative(1), None),
     SYS_creat => Open(Plain(0), Some(libc::O_WRONLY | libc::O_CREAT | libc::O_TRUNC)),
     SYS_truncate => Truncate,
-    SYS_mkdir => Make(Plain(0)),
-    SYS_mkdirat => Make(Relative(1)),
-    SYS_symlink => Make(Plain(1)),
-    SYS_symlinkat => Make(Relative(2)),
-    SYS_unlink SYS_rmdir => Remove(Plain(0)),
-    SYS_unlinkat => Remove(Relative(1)),
+    SYS_mkdir => MakeFolder(Plain(0)),
+    SYS_mkdirat => MakeFolder(Relative(1)),
+    SYS_symlink => MakeLink(Plain(1)),
+    SYS_symlinkat => MakeLink(Relative(2)),
+    SYS_unlink => Remove(Plain(0), Some(0)),
+    SYS_rmdir => Remove(Plain(0), Some(libc::AT_REMOVEDIR)),
+    SYS_unlinkat => Remove(Relative(1), None),
     SYS_rename => Rename(Plain(0), Plain(1)),
     SYS_renameat SYS_renameat2 => Rename(Relative(1), Relative(3)),
     SYS_chmod => SetMode(Plain(0)),
@@ -107,37 +110,6 @@ pub const WATCHED: &[(c_long, &str, Effect)] = table! {
     SYS_io_setup SYS_io_uring_setup SYS_openat2 => Refused("use files in this way"),
 };
 
-/// The device and inode of each standard stream that the process was given.
-static STREAMS: Mutex<[Option<(u64, u64)>; 3]> = Mutex::new([None; 3]);
-
-pub fn note_standard_streams() {
-    let streams = [0, 1, 2].map(|fd| status_of(fd).map(|it| identity(&it.1)));
-    *STREAMS.lock().expect("a panic ends a rank") = streams;
-}
-
-fn status_of(fd: usize) -> Option<(BorrowedFd<'static>, Stat)> {
-    // SAFETY: it is used only during the rank's own call, and a closed one just gives errors.
-    let fd = (fd as RawFd >= 0).then(|| unsafe { BorrowedFd::borrow_raw(fd as RawFd) })?;
-    Some((fd, fstat(fd).ok()?))
-}
-
-fn identity(status: &Stat) -> (u64, u64) {
-    (status.st_dev, status.st_ino)
-}
-
-fn is_stream(status: &Stat) -> bool {
-    STREAMS.lock().is_ok_and(|it| it.contains(&Some(identity(status))))
-}
-
-/// Whether it is a plain file that outlives the process, and no standard stream.
-fn is_lasting(status: &Stat) -> bool {
-    FileType::from_raw_mode(status.st_mode).is_file() && status.st_nlink > 0 && !is_stream(status)
-}
-
-fn link_to(fd: usize) -> PathBuf {
-    format!("/proc/self/fd/{}", fd as RawFd).into()
-}
-
 fn cannot_undo(path: &Path) -> String {
     let path = path.read_link().ok().filter(|_| !is_stored(path)).unwrap_or_else(|| path.into());
     format!("the rank's use of `{}` could not be undone or repeated", path.display())
@@ -150,7 +122,7 @@ fn cannot_undo(path: &Path) -> String {
 pub unsafe fn make(call: Call, recorder: Option<&mut Recorder>) -> Result<isize> {
     let found = WATCHED.iter().find(|it| it.0 == call.number);
     let (&(_, name, effect), arguments) = (found.expect("only these are trapped"), call.arguments);
-    let mut pending = Pending { call, paths: Vec::new() };
+    let pending = Pending { call };
     match (effect, recorder) {
         (Refused(what), _) => bail!("an MPI rank cannot {what} (it called `{}`)", &name[4..]),
         (Map, _) => {
@@ -163,7 +135,7 @@ pub unsafe fn make(call: Call, recorder: Option<&mut Recorder>) -> Result<isize>
                 bail!("an MPI rank cannot make a shared, writable mapping of `{}`", path.display());
             }
         }
-        (Exit, Some(recorder)) if arguments[0] as u8 == 0 => recorder.end_period(&[])?,
+        (Exit, Some(recorder)) if arguments[0] as u8 == 0 => recorder.end_period(None)?,
         (Write(index, bytes), Some(recorder)) => {
             let handle = || link_to(arguments[index]);
             if let Some((fd, status)) = status_of(arguments[index]).filter(|it| is_lasting(&it.1))
@@ -173,7 +145,15 @@ pub unsafe fn make(call: Call, recorder: Option<&mut Recorder>) -> Result<isize>
                 kept.with_context(|| cannot_undo(&handle()))?;
             }
         }
-        (Open(at, _) | Make(at) | Remove(at) | Rename(at, _) | SetMode(at), Some(recorder)) => {
+        (
+            Open(at, _)
+            | MakeFolder(at)
+            | MakeLink(at)
+            | Remove(at, _)
+            | Rename(at, _)
+            | SetMode(at),
+            Some(recorder),
+        ) => {
             return pending.make_with_path(effect, at, recorder);
         }
         (Truncate, Some(recorder)) => return pending.make_with_path(effect, Plain(0), recorder),
@@ -185,13 +165,11 @@ pub unsafe fn make(call: Call, recorder: Option<&mut Recorder>) -> Result<isize>
 /// A call of the model's, whose pointers are therefore valid.
 struct Pending {
     call: Call,
-    /// Those that have replaced its own.
-    paths: Vec<CString>,
 }
 
 impl Pending {
     fn finish(&self) -> isize {
-        // SAFETY: it is the model's call, but for paths that lead to the same places.
+        // SAFETY: it is the model's call.
         unsafe { self.call.make() }
     }
 
@@ -220,14 +198,18 @@ impl Pending {
         Ok(Some(start..start.saturating_add(len as u64)))
     }
 
+    /// An argument that is a string, unless that is missing or empty.
+    fn text(&self, index: usize) -> Option<&Path> {
+        let address = self.call.arguments[index];
+        // SAFETY: the call takes a C string there.
+        let text = (address != 0).then(|| unsafe { CStr::from_ptr(address as _) })?;
+        (!text.is_empty()).then(|| Path::new(OsStr::from_bytes(text.to_bytes())))
+    }
+
     /// One of its paths, made absolute, or nothing if the call is bound to fail for that path.
     fn path(&self, at: PathAt) -> Result<Option<PathBuf>> {
         let (Plain(index) | Relative(index), arguments) = (at, self.call.arguments);
-        // SAFETY: the call takes a C string there.
-        let text =
-            (arguments[index] != 0).then(|| unsafe { CStr::from_ptr(arguments[index] as _) });
-        let Some(text) = text.filter(|it| !it.is_empty()) else { return Ok(None) };
-        let path = Path::new(OsStr::from_bytes(text.to_bytes()));
+        let Some(path) = self.text(index) else { return Ok(None) };
         let start = match at {
             _ if path.is_absolute() => return Ok(Some(path.into())),
             Relative(_) if arguments[index - 1] as RawFd != libc::AT_FDCWD => {
@@ -238,103 +220,54 @@ impl Pending {
         Ok(crate::store::if_there(start.read_link())?.map(|it| it.join(path)))
     }
 
-    fn pass_through_gate(&mut self, at: PathAt, path: &Path, recorder: &Recorder) -> Result<()> {
-        recorder.store().check_gate()?;
-        let (Plain(index) | Relative(index)) = at;
-        let gated = CString::new(recorder.store().gated(path).into_os_string().into_vec())?;
-        self.call.arguments[index] = gated.as_ptr() as usize;
-        self.paths.push(gated);
-        Ok(())
+    fn make_with_path(&self, effect: Effect, at: PathAt, recorder: &mut Recorder) -> Result<isize> {
+        let Some(path) = self.path(at)? else { return Ok(self.finish()) };
+        match self.imitate(effect, at, &path, recorder).with_context(|| cannot_undo(&path))? {
+            None => Ok(self.finish()),
+            Some(Ok(result)) => Ok(result),
+            Some(Err(error)) => {
+                recorder.store().check_gate()?;
+                Ok(-error.raw_os_error().ok_or(error)? as isize)
+            }
+        }
     }
 
-    fn make_with_path(
-        &mut self,
+    /// Does what the call would, in fenced steps. Returns nothing if the call itself is harmless.
+    fn imitate(
+        &self,
         effect: Effect,
         at: PathAt,
+        path: &Path,
         recorder: &mut Recorder,
-    ) -> Result<isize> {
-        if let Some(path) = self.path(at)? {
-            let prepared =
-                self.keep(effect, &path, recorder).and_then(|may_change| match may_change {
-                    true => self.pass_through_gate(at, &path, recorder),
-                    false => Ok(()),
-                });
-            prepared.with_context(|| cannot_undo(&path))?;
-        }
-        let result = self.finish();
-        if result < 0 && !self.paths.is_empty() {
-            recorder.store().check_gate()?;
-        }
-        Ok(result)
-    }
-
-    /// Keeps what it is about to change at `path`. Returns whether it must pass the gate.
-    fn keep(&mut self, effect: Effect, path: &Path, recorder: &mut Recorder) -> Result<bool> {
-        match effect {
-            Open(Plain(index) | Relative(index), flags) => {
-                let flags = flags.unwrap_or(self.call.arguments[index + 1] as c_int);
-                return keep_opened(path, OFlags::from_bits_retain(flags as u32), 0, recorder);
+    ) -> Result<Option<io::Result<isize>>> {
+        let (Plain(index) | Relative(index), arguments) = (at, self.call.arguments);
+        let next = arguments[index + 1];
+        let mode = |word: usize| Mode::from_bits_truncate(word as u32 & 0o7777);
+        let outcome = match effect {
+            Open(_, given) => {
+                let mode = mode(arguments[index + 1 + usize::from(given.is_none())]);
+                let flags = OFlags::from_bits_retain(given.unwrap_or(next as c_int) as u32);
+                let opened = names::open(path, flags, mode, recorder)?;
+                return Ok(opened.map(|it| it.map(|fd| fd.into_raw_fd() as isize)));
             }
-            Truncate => {
-                let len = self.call.arguments[1] as u64;
-                return keep_opened(path, OFlags::WRONLY | OFlags::TRUNC, len, recorder);
-            }
-            Make(_) if !is_free(path) => {}
-            SetMode(_) if !path.exists() => {}
-            Remove(_) | Rename(..) if path.symlink_metadata().is_err() => {}
+            Truncate => names::truncate(path, next as u64, recorder)?,
+            SetMode(_) => names::set_mode(path, mode(next), recorder)?,
             Rename(_, at) => {
-                let Some(new) = self.path(at)? else { return Ok(true) };
-                for name in [resolve(path), resolve(&new)] {
-                    let is_folder = name.symlink_metadata().is_ok_and(|it| it.is_dir());
-                    ensure!(!is_folder, "an MPI rank cannot rename a folder");
-                    recorder.keep_name(&name)?;
-                }
-                recorder.check_is_not_newer(path)?;
-                self.pass_through_gate(at, &new, recorder)?;
+                let Some(new) = self.path(at)? else { return Ok(None) };
+                let flags = if self.call.number == libc::SYS_renameat2 { arguments[4] } else { 0 };
+                names::rename(path, &new, RenameFlags::from_bits_retain(flags as u32), recorder)?
             }
-            SetMode(_) => _ = recorder.keep_name(&follow_links(path))?,
-            _ if !is_stored(path) => {}
-            _ => _ = recorder.keep_name(&resolve(path))?,
-        }
-        Ok(true)
-    }
-}
-
-/// The same for a file that is about to be opened, and perhaps cut to `len` bytes.
-fn keep_opened(path: &Path, flags: OFlags, len: u64, recorder: &mut Recorder) -> Result<bool> {
-    if flags.intersects(OFlags::PATH | OFlags::DIRECTORY) {
-        return Ok(false);
-    }
-    let (target, is_writable) =
-        (follow_links(path), flags.intersects(OFlags::WRONLY | OFlags::RDWR));
-    match stat(path) {
-        _ if !is_stored(&target) => return Ok(false),
-        Ok(status) if !is_lasting(&status) => {
-            let is_pipe = FileType::from_raw_mode(status.st_mode).is_fifo() && !is_stream(&status);
-            ensure!(!is_pipe, "it is a named pipe");
-        }
-        Ok(status) if flags.contains(OFlags::TRUNC) => {
-            if rustix::fs::access(path, rustix::fs::Access::WRITE_OK).is_ok() {
-                recorder.keep_bytes(|| target.clone(), identity(&status), len..u64::MAX)?;
+            _ if !is_stored(path) => return Ok(None),
+            Remove(_, flags) => {
+                let is_folder = flags.unwrap_or(next as c_int) & libc::AT_REMOVEDIR != 0;
+                names::remove(path, is_folder, recorder)?
             }
-        }
-        Ok(_) => recorder.note_input(&target, is_writable)?,
-        Err(_) if flags.contains(OFlags::CREATE) && is_free(&target) => {
-            _ = recorder.keep_name(&target)?
-        }
-        Err(_) => {}
+            MakeLink(_) => {
+                let Some(target) = self.text(0) else { return Ok(None) };
+                names::create(path, recorder, |it| std::os::unix::fs::symlink(target, it))?
+            }
+            _ => names::create(path, recorder, |it| Ok(rustix::fs::mkdir(it, mode(next))?))?,
+        };
+        Ok(Some(outcome.map(|()| 0)))
     }
-    Ok(is_writable || flags.intersects(OFlags::CREATE | OFlags::TRUNC))
-}
-
-/// Whether something could be made there.
-fn is_free(path: &Path) -> bool {
-    path.symlink_metadata().is_err_and(|it| it.kind() == std::io::ErrorKind::NotFound)
-}
-
-/// Where a path leads, even if nothing is there yet.
-fn follow_links(path: &Path) -> PathBuf {
-    const LINKS_MAX: usize = 40;
-    let next = |it: &PathBuf| Some(resolve(&it.with_file_name(it.read_link().ok()?)));
-    std::iter::successors(Some(resolve(path)), next).take(LINKS_MAX + 1).last().unwrap_or_default()
 }

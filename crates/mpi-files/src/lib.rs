@@ -6,16 +6,24 @@
 //! the period began. Whichever rank comes first writes that down, so changes need no common order.
 //!
 //! [`roll_back`] puts those states back. It first fences the ranks of earlier attempts, which may
-//! still be alive: they reach every name through a link that it removes, and it replaces each file
-//! that they were writing by a copy.
+//! still be alive: they change every name by way of a link and a folder that it removes, and it
+//! replaces each file that they were writing by a copy. The resume of an export is a rollback too,
+//! which first compares the job's outputs with what the ranks left.
 //!
 //! The tests need images too, so they are in `crates/mpi-image/tests`.
 #![cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
 
 #[cfg(target_arch = "x86_64")]
 mod calls;
+mod descriptors;
+mod exports;
 mod inputs;
+mod merging;
+#[cfg(target_arch = "x86_64")]
+mod names;
+mod outputs;
 mod recorder;
+mod stage;
 mod store;
 #[cfg(target_arch = "x86_64")]
 mod system_call;
@@ -27,8 +35,9 @@ use std::ops::Range;
 use std::os::fd::RawFd;
 use std::sync::{Mutex, MutexGuard};
 
+pub use exports::{check_descent, first_attempt, forget, note_needs, prepare};
+pub use merging::prune;
 pub use recorder::Recorder;
-pub use store::{forget, prepare};
 pub use undo::roll_back;
 
 static RECORDER: Mutex<Option<Recorder>> = Mutex::new(None);

@@ -6,20 +6,20 @@ use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW};
 use stencil_model::files::Version;
 use stencil_paths::{Versions, is_exempt};
 
 use crate::inputs;
-use crate::store::{self, BLOCK_BYTES, KeptFile, Original, Period, Store, if_there, sync, unless};
-
-/// The longest that the clock of a file system with fine times stands still.
-const CLOCK_TICK: Duration = Duration::from_millis(10);
+use crate::outputs::Outputs;
+use crate::stage::{self, Stage};
+use crate::store::{
+    self, BLOCK_BYTES, KeptFile, Original, Period, Store, if_there, is_there, sync, unless,
+};
 
 /// A file to which this process has written in the present period.
+#[derive(Default)]
 struct Written {
     /// The period's folder on the file's own file system.
     folder: PathBuf,
@@ -43,72 +43,51 @@ pub struct Recorder {
     rank: u32,
     working_directory: PathBuf,
     epoch: Option<u64>,
-    /// The epoch of the newest saved checkpoint.
-    saved: u64,
     progress: Option<Progress>,
     /// Whether `progress` is known to be of this epoch's period.
     is_current: bool,
     versions: Versions,
-    /// The files and folders that have changed since the rank was last saved.
-    unsynced: BTreeSet<PathBuf>,
+    /// The paths that it has changed since it was last saved.
+    changed: BTreeSet<PathBuf>,
     /// The files that were open then.
     held: Vec<(PathBuf, Version)>,
     /// The first epoch of the period that began then.
     saved_period: u64,
-    /// The file system's time then.
-    saved_at: Option<SystemTime>,
-    /// When the file system's clock will have moved on from that.
-    quiet_until: Option<Instant>,
-    /// The times between each export's checkpoint and the job that resumed it.
-    interruptions: Vec<Range<SystemTime>>,
 }
 
 impl Recorder {
     /// Starts the record of a fresh rank, in the job's working directory.
-    pub fn new(job: u64, attempt: u32, rank: u32) -> Result<Self> {
+    pub fn new(job: u64, attempt: u64, rank: u32) -> Result<Self> {
         let working_directory = std::env::current_dir()?;
         Ok(Self {
             store: Store::find(&working_directory, job, attempt)?,
             rank,
             working_directory,
             epoch: None,
-            saved: 0,
             progress: None,
             is_current: false,
             versions: Versions::default(),
-            unsynced: BTreeSet::new(),
+            changed: BTreeSet::new(),
             held: Vec::new(),
             saved_period: 0,
-            saved_at: None,
-            quiet_until: None,
-            interruptions: Vec::new(),
         })
     }
 
-    /// Notes that `epoch` begins, and that no epoch before `saved` will run again.
-    pub fn on_epoch(&mut self, epoch: u64, saved: u64) {
+    /// Notes that `epoch` begins.
+    pub fn on_epoch(&mut self, epoch: u64) {
         (self.epoch, self.is_current) = (Some(epoch), false);
-        if std::mem::replace(&mut self.saved, saved) != saved
-            && let Ok((obsolete, _)) = self.store.periods(saved)
-            && !obsolete.is_empty()
-        {
-            _ = self.store.delete(&obsolete);
-        }
-        if let Some(end) = self.quiet_until.take() {
-            std::thread::sleep(end.saturating_duration_since(Instant::now()));
-        }
     }
 
     /// Makes the rank's changes durable before it is saved or ends, and has the next epoch begin a
-    /// period. It takes the paths of the rank's open files, and whether each is open for writing.
-    pub fn end_period(&mut self, open_files: &[(&Path, bool)]) -> Result<()> {
+    /// period. A save gives the paths of the rank's open files, and whether each is open for writing.
+    pub fn end_period(&mut self, open_files: Option<&[(&Path, bool)]>) -> Result<()> {
         let Some(epoch) = self.epoch else { return Ok(()) };
         self.store.check_gate()?;
         self.held.clear();
-        for &(path, is_writable) in open_files {
+        for &(path, is_writable) in open_files.unwrap_or_default() {
             let status = path.metadata()?;
             if self.folders_for(path)?.iter().any(|it| is_there(&name_note(it, path))) {
-                self.unsynced.insert(path.into());
+                self.changed.extend(is_writable.then(|| path.into()));
                 let version = Version::File { len: status.len() };
                 self.held.extend(status.is_file().then(|| (path.into(), version)));
             } else if status.is_file() && is_stored(path) {
@@ -117,64 +96,50 @@ impl Recorder {
         }
         // A file that has lost this name is synced by the rank that renamed it.
         let is_plain = |it: Metadata| it.is_file() || it.is_dir();
-        self.unsynced.retain(|it| it.symlink_metadata().is_ok_and(is_plain));
+        let mut unsynced =
+            BTreeSet::from_iter(self.changed.iter().flat_map(|it| it.ancestors().take(2)));
+        unsynced.retain(|it| it.symlink_metadata().is_ok_and(is_plain));
         // This starts writing them all, so that their syncs share one commit of the file system's log.
-        for file in self.unsynced.iter().flat_map(File::open) {
+        for file in unsynced.iter().flat_map(File::open) {
             _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
         }
-        for path in &self.unsynced {
+        for path in unsynced {
             if_there(sync(path)).with_context(|| format!("syncing `{}`", path.display()))?;
         }
-        self.unsynced.clear();
-        self.saved_period = epoch + 1;
-        let folder = self.store.begin_period(self.saved_period)?.folder(&self.store.root);
-        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
-        let times = Timestamps { last_access: now, last_modification: now };
-        rustix::fs::utimensat(CWD, &folder, &times, AtFlags::empty())?;
-        self.saved_at = Some(folder.metadata()?.modified()?);
-        (self.epoch, self.quiet_until) = (None, Some(Instant::now() + CLOCK_TICK));
+        if !self.changed.is_empty() {
+            let folder = self.progress()?.period.folder(&self.store.gated(&self.store.root));
+            let outputs =
+                Outputs::survey(std::mem::take(&mut self.changed), (epoch, open_files.is_some()));
+            outputs.write(&folder.join(format!("outputs-{}", self.rank)))?;
+            sync(&folder)?;
+        }
+        (self.epoch, self.saved_period) = (None, epoch + 1);
+        self.store.begin_period(self.saved_period)?;
         Ok(())
     }
 
     /// Goes on in a restored process, unless a file that the rank held open has changed.
-    pub fn resume(&mut self, job: u64, attempt: u32) -> Result<()> {
+    pub fn resume(&mut self, job: u64, attempt: u64) -> Result<()> {
         let store = Store::find(&self.working_directory, job, attempt)?;
         store.check_gate()?;
-        let latest = self.store.periods(u64::MAX).map_or(u64::MAX, |it| it.1[0].epoch);
+        let latest = store.periods(u64::MAX)?.due[0].epoch;
         ensure!(
             latest >= self.saved_period,
             "the ranks' files have been put back to an earlier checkpoint"
         );
-        // Another job numbers its epochs afresh.
-        self.saved_period = 0;
-        let created = store.root.join("created").metadata()?.modified()?;
-        if let Some(saved_at) = self.saved_at.filter(|&it| it < created) {
-            // A clock that counts whole seconds may not have moved on after the checkpoint.
-            let is_fine = saved_at.duration_since(SystemTime::UNIX_EPOCH)?.subsec_nanos() != 0;
-            let start = saved_at + Duration::from_nanos(is_fine.into());
-            self.interruptions.push(start..created);
-        }
         (self.store, self.versions) = (store, Versions::default());
-        (self.progress, self.is_current, self.quiet_until) = (None, false, None);
-        self.held.iter().try_for_each(|(path, version)| {
-            self.check_is_not_newer(path).and_then(|()| inputs::check(path, *version))
-        })
+        (self.progress, self.is_current) = (None, false);
+        self.held.iter().try_for_each(|(path, version)| inputs::check(path, *version))
     }
 
     pub(crate) fn store(&self) -> &Store {
         &self.store
     }
 
-    /// Refuses a file that an exported job may have gone on to change.
-    pub(crate) fn check_is_not_newer(&self, path: &Path) -> Result<()> {
-        let time = || path.symlink_metadata().and_then(|it| it.modified());
-        ensure!(
-            !self.interruptions.iter().any(|it| time().is_ok_and(|time| it.contains(&time))),
-            "`{}` was changed after the export's checkpoint; put the files back as they were then, \
-             with their times",
-            path.display()
-        );
-        Ok(())
+    /// Keeps what a resolved path leads to, and gives the means to change that, if the user can.
+    pub(crate) fn stage_for(&mut self, path: &Path) -> Result<Option<Stage<'_>>> {
+        let root = self.keep_name(path)?.and_then(|_| self.root_for(path));
+        root.map(|it| Stage::open(&self.store, &it, self.rank)).transpose()
     }
 
     /// Notes the version of a file that is about to be opened, unless this period has changed it.
@@ -182,7 +147,6 @@ impl Recorder {
         if is_exempt(path, &self.working_directory) {
             return Ok(());
         }
-        self.check_is_not_newer(path)?;
         let period = self.progress()?.period;
         let place = store::place_of_note(&period.folder(&self.store.root), "input", path);
         let change = self.root_for(path).map(|it| name_note(&period.folder(&it), path));
@@ -214,7 +178,7 @@ impl Recorder {
         if !keeps_order(&folder) {
             sync(&folder)?;
         }
-        self.unsynced.extend(path.ancestors().take(2).map(PathBuf::from));
+        self.changed.insert(path.into());
         Ok(Some(store::read_note(&place)?.context("its note has gone")?.1))
     }
 
@@ -237,9 +201,9 @@ impl Recorder {
         identity: (u64, u64),
         bytes: Range<u64>,
     ) -> Result<()> {
-        if !self.progress()?.written.contains_key(&identity) {
+        while !self.progress()?.written.contains_key(&identity) {
             let written = self.begin_writing(&handle(), identity)?;
-            self.progress()?.written.insert(identity, written);
+            self.progress()?.written.extend(written.map(|it| (identity, it)));
         }
         let written = self.progress.as_mut().and_then(|it| it.written.get_mut(&identity));
         let Written { folder, kept_len, kept_blocks } = written.expect("it is there now");
@@ -263,13 +227,19 @@ impl Recorder {
         Ok(if kept_blocks.len() > known { sync(folder) } else { Ok(()) }?)
     }
 
-    fn begin_writing(&mut self, handle: &Path, identity: (u64, u64)) -> Result<Written> {
+    /// Returns nothing if it must be called again.
+    fn begin_writing(&mut self, handle: &Path, identity: (u64, u64)) -> Result<Option<Written>> {
         let (path, inode) = (handle.read_link().unwrap_or_else(|_| handle.into()), identity.1);
         if !is_stored(&path) {
-            return Ok(Written { folder: path, kept_len: 0, kept_blocks: BTreeSet::new() });
+            return Ok(Some(Written::default()));
         }
         let folder = self.present_folder_for(&path)?.context("its folder cannot be written to")?;
         let has_name = path.metadata().is_ok_and(|it| (it.dev(), it.ino()) == identity);
+        if has_name && folder.parent().is_some_and(|root| path.starts_with(root)) {
+            // Another rank is renaming it.
+            std::thread::sleep(stage::POLL);
+            return self.store.check_gate().map(|()| None);
+        }
         let original = if has_name { self.keep_name(&path)? } else { None };
         let folders = self.folders_for(&path)?;
         let links = folders.iter().filter(|it| is_there(&store::place_of_file(it, inode))).count();
@@ -284,14 +254,14 @@ impl Recorder {
         kept_len.map(|_| self.store.note_writer(&folder, inode)).transpose()?;
         // What it has found holds only if no rollback had begun.
         self.store.check_gate()?;
-        Ok(Written { folder, kept_len: kept_len.unwrap_or(0), kept_blocks: BTreeSet::new() })
+        Ok(Some(Written { folder, kept_len: kept_len.unwrap_or(0), ..Written::default() }))
     }
 
     /// Finds the present period, at the first use of a file in each epoch.
     fn progress(&mut self) -> Result<&mut Progress> {
         if !self.is_current {
             self.store.check_gate()?;
-            let period = self.store.periods(self.epoch.unwrap_or(u64::MAX))?.1[0];
+            let period = self.store.periods(self.epoch.unwrap_or(u64::MAX))?.due[0];
             if self.progress.as_ref().is_none_or(|it| it.period != period) {
                 let (parts, written) = Default::default();
                 self.progress = Some(Progress { period, parts, written });
@@ -353,10 +323,6 @@ pub fn is_stored(path: &Path) -> bool {
 
 fn name_note(folder: &Path, path: &Path) -> PathBuf {
     store::place_of_note(folder, "name", path)
-}
-
-fn is_there(path: &Path) -> bool {
-    path.symlink_metadata().is_ok()
 }
 
 /// Whether a change of a name or a length survives a power cut only if all earlier ones do.

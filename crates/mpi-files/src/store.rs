@@ -2,8 +2,13 @@
 //!
 //! ```text
 //! .stencil-ranks-JOB/
-//!     created                        its time is when the job was submitted
+//!     job-GENERATION                 the id of JOB, or of a job that descends from it
+//!     resumed-GENERATION-EPOCH       that job began from an export of this epoch
+//!     saved-GENERATION-EPOCH         it needs no earlier epoch, but for its exports
+//!     export-SERIES-EPOCH            an export needs this epoch
+//!     outputs                        what ranks wrote before the first period that remains
 //!     gate-ATTEMPT                   a link to `/`, for as long as the attempt may change files
+//!     stage-ATTEMPT/                 a folder through which it changes names, for as long
 //!     store-HASH                     a link to the job's store on another file system
 //!     period-ATTEMPT-EPOCH/          attempts count from 1 here
 //!         name-HASH                  a note of what a path led to when the period began
@@ -11,6 +16,8 @@
 //!         file-INODE                 a hard link, which keeps a file that loses its name
 //!         block-INODE-INDEX          a part of that file, as it was
 //!         writer-INODE-MACHINE-PID   a process that can write to that file without passing the gate
+//!         copy-INODE-ATTEMPT         the file by which a rollback has replaced that one
+//!         outputs-RANK               what a rank had written, as it was at the period's end
 //!         part-ID                    a link to the period's folder on another file system
 //! ```
 //!
@@ -31,6 +38,8 @@ use stencil_paths::stores::{is_trusted, name_for, outermost};
 
 pub const PREFIX: &str = ".stencil-ranks-";
 pub const BLOCK_BYTES: u64 = 1 << 20;
+pub const TOO_FAR: &str = "the ranks' files can no longer be put back so far; if this is a copy of \
+    an export that a later one has replaced, resume from that one";
 
 /// What a path led to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,53 +65,33 @@ pub struct Period {
     /// It holds no earlier epoch than this.
     pub epoch: u64,
     /// The period with which a store is made belongs to none.
-    pub attempt: Option<u32>,
+    pub attempt: Option<u64>,
 }
 
 impl Period {
     pub fn folder(self, store: &Path) -> PathBuf {
-        store.join(format!(
-            "period-{}-{}",
-            self.attempt.map_or(0, |it| u64::from(it) + 1),
-            self.epoch
-        ))
+        store.join(format!("period-{}-{}", self.attempt.map_or(0, |it| it + 1), self.epoch))
     }
+}
+
+/// A store's periods as seen from one epoch, each in order.
+pub struct Periods {
+    /// Those that a rollback has undone, and has yet to delete.
+    pub undone: Vec<Period>,
+    pub earlier: Vec<Period>,
+    /// The one that holds the epoch, and the later ones.
+    pub due: Vec<Period>,
 }
 
 /// One attempt's access to a job's store.
 pub struct Store {
     pub job: u64,
-    pub attempt: u32,
+    pub attempt: u64,
     pub root: PathBuf,
 }
 
-/// Makes the store of a job that is about to start in `working_directory`. Nothing else does, so a
-/// process that wakes after the job has ended can change no file.
-pub fn prepare(working_directory: &Path, job: u64) -> Result<()> {
-    let root = Store::find(working_directory, job, 0)?.root;
-    make_folder(&root)?;
-    make_folder(&Period { epoch: 0, attempt: None }.folder(&root))?;
-    unless(ErrorKind::AlreadyExists, File::create_new(root.join("created")).map(drop))?;
-    Ok(root.ancestors().take(2).try_for_each(sync)?)
-}
-
-/// Deletes the stores of a job that has ended.
-pub fn forget(working_directory: &Path, job: u64) {
-    let Ok(Store { root, .. }) = Store::find(working_directory, job, 0) else { return };
-    for (_, gate) in entries(&root, "gate").unwrap_or_default() {
-        _ = fs::remove_file(gate);
-    }
-    // A rollback must not find half of it.
-    let ended = root.with_extension("ended");
-    _ = fs::rename(root, &ended);
-    for (_, link) in entries(&ended, "store").unwrap_or_default() {
-        _ = link.read_link().and_then(fs::remove_dir_all);
-    }
-    _ = fs::remove_dir_all(ended);
-}
-
 impl Store {
-    pub fn find(working_directory: &Path, job: u64, attempt: u32) -> Result<Self> {
+    pub fn find(working_directory: &Path, job: u64, attempt: u64) -> Result<Self> {
         let root = working_directory.canonicalize().ok().and_then(|it| root_for(&it, job));
         let why =
             || format!("`{}` is no folder that ranks can write to", working_directory.display());
@@ -126,35 +115,40 @@ impl Store {
         is_open.map(drop).with_context(|| self.why_closed())
     }
 
-    fn why_closed(&self) -> String {
+    pub fn why_closed(&self) -> String {
         format!("this attempt is over, or not all machines share `{}`", self.root.display())
     }
 
     /// Opens this attempt's gate and closes the earlier ones, unless a later attempt has begun.
     pub fn take_over(&self) -> Result<()> {
         let gates = || entries(&self.root, "gate").with_context(|| self.why_closed());
-        let is_latest = || anyhow::Ok(gates()?.iter().all(|it| it.0[0] <= self.attempt.into()));
+        let is_latest = || anyhow::Ok(gates()?.iter().all(|it| it.0[0] <= self.attempt));
         ensure!(is_latest()?, self.why_closed());
         unless(ErrorKind::AlreadyExists, symlink("/", self.gate()))?;
         ensure!(is_latest()?, self.why_closed());
-        for (_, gate) in gates()?.iter().filter(|it| it.0[0] < self.attempt.into()) {
+        for (_, gate) in gates()?.iter().filter(|it| it.0[0] < self.attempt) {
             unless(ErrorKind::NotFound, fs::remove_file(gate))?;
         }
         Ok(())
     }
 
-    /// The periods before the one that holds the latest attempt's `epoch`, and then the others, in order.
-    pub fn periods(&self, epoch: u64) -> Result<(Vec<Period>, Vec<Period>)> {
-        let found = entries(&self.root, "period").with_context(|| self.why_closed())?;
-        let mut all = Vec::from_iter(found.iter().map(|&([attempt, epoch, _], _)| Period {
-            epoch,
-            attempt: attempt.checked_sub(1).map(|it| it as u32),
-        }));
-        let latest = all.last().and_then(|it| it.attempt);
-        let index = all.iter().rposition(|it| it.attempt == latest && it.epoch <= epoch);
+    /// This store, and the job's stores on other file systems.
+    pub fn roots(&self) -> io::Result<Vec<PathBuf>> {
+        let others = entries(&self.root, "store")?.into_iter().map(|it| it.1.read_link());
+        [Ok(self.root.clone())].into_iter().chain(others).collect()
+    }
+
+    pub fn periods(&self, epoch: u64) -> Result<Periods> {
+        let (mut undone, mut earlier) = (Vec::new(), Vec::<Period>::new());
+        for ([attempt, epoch, _], _) in
+            entries(&self.root, "period").with_context(|| self.why_closed())?
+        {
+            undone.extend(earlier.drain(earlier.partition_point(|it| it.epoch < epoch)..));
+            earlier.push(Period { epoch, attempt: attempt.checked_sub(1) });
+        }
         let due =
-            all.split_off(index.context("the ranks' files can no longer be put back so far")?);
-        Ok((all, due))
+            earlier.split_off(earlier.iter().rposition(|it| it.epoch <= epoch).context(TOO_FAR)?);
+        Ok(Periods { undone, earlier, due })
     }
 
     pub fn begin_period(&self, epoch: u64) -> io::Result<Period> {
@@ -179,7 +173,7 @@ impl Store {
         Ok(part)
     }
 
-    /// Deletes periods. Of several processes that try at once, all but one fail.
+    /// Deletes periods.
     pub fn delete(&self, periods: &[Period]) -> io::Result<()> {
         let root = self.gated(&self.root);
         for folder in periods.iter().map(|it| it.folder(&root)) {
@@ -201,11 +195,7 @@ impl Store {
 
     /// Notes a `value` for an absolute path at `place`, unless there is a note already.
     pub fn note(&self, place: &Path, path: &Path, value: impl Serialize) -> Result<()> {
-        let bytes = postcard::to_stdvec(&value)?;
-        let mut text =
-            OsString::from(String::from_iter(bytes.iter().map(|it| format!("{it:02x}"))));
-        text.push(path);
-        Ok(self.link(text.as_ref(), place)?)
+        Ok(self.link(&note_text(path, value)?, place)?)
     }
 
     /// Notes that this process is about to write to a kept file.
@@ -226,6 +216,24 @@ pub fn place_of_note(folder: &Path, kind: &str, path: &Path) -> PathBuf {
 
 pub fn place_of_file(folder: &Path, inode: u64) -> PathBuf {
     folder.join(format!("file-{inode}"))
+}
+
+/// The folder to which a period's `part` link leads.
+pub fn shared_part(link: &Path) -> Result<PathBuf> {
+    let part = link.read_link()?;
+    ensure!(
+        part.join("id").read_link().is_ok_and(|id| link.ends_with(id)),
+        "ranks have changed files under `{}`, which not all machines share",
+        part.ancestors().nth(2).unwrap_or(&part).display()
+    );
+    Ok(part)
+}
+
+pub fn note_text(path: &Path, value: impl Serialize) -> Result<PathBuf> {
+    let bytes = postcard::to_stdvec(&value)?;
+    let mut text = OsString::from(String::from_iter(bytes.iter().map(|it| format!("{it:02x}"))));
+    text.push(path);
+    Ok(text.into())
 }
 
 pub fn read_note<T: DeserializeOwned>(place: &Path) -> Result<Option<(PathBuf, T)>> {
@@ -265,10 +273,19 @@ pub fn this_machine() -> io::Result<u64> {
     for file in ["/proc/sys/kernel/random/boot_id", "/proc/sys/kernel/hostname"] {
         name.push(fs::read_to_string(file)?);
     }
-    u64::from_str_radix(&name_for(&name)[..16], 16).map_err(io::Error::other)
+    Ok(number_for(&name))
 }
 
-fn make_folder(path: &Path) -> io::Result<()> {
+/// A hash that fits among the numbers in an entry's name.
+pub fn number_for(name: &Path) -> u64 {
+    u64::from_str_radix(&name_for(name)[..16], 16).expect("it is hexadecimal")
+}
+
+pub fn is_there(path: &Path) -> bool {
+    path.symlink_metadata().is_ok()
+}
+
+pub fn make_folder(path: &Path) -> io::Result<()> {
     unless(ErrorKind::AlreadyExists, DirBuilder::new().mode(0o700).create(path))?;
     if is_trusted(path) { Ok(()) } else { Err(ErrorKind::PermissionDenied.into()) }
 }

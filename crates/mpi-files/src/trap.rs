@@ -17,7 +17,7 @@ use crate::system_call::{Call, unwatched};
 const SIGSYS_BIT: u64 = 1 << (libc::SIGSYS - 1);
 
 pub fn install(own_fds: Range<RawFd>) -> Result<()> {
-    calls::note_standard_streams();
+    crate::descriptors::note_standard_streams();
     let mut code = filter(own_fds);
     let program = libc::sock_fprog { len: code.len() as u16, filter: code.as_mut_ptr() };
     // Older kernels would otherwise turn off some of the processor's speculation.

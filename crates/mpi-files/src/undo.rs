@@ -15,27 +15,49 @@ use rustix::process::{Pid, test_kill_process};
 use stencil_model::files::Version;
 use stencil_paths::stores::is_in_folder;
 
-use crate::inputs;
+use crate::exports::{self, generation_of};
+use crate::outputs::Outputs;
+use crate::stage::{self, Stage};
 use crate::store::{
-    self, BLOCK_BYTES, KeptFile, Original, Store, entries, if_there, read_note, sync, unless,
+    self, BLOCK_BYTES, KeptFile, Original, Periods, Store, entries, if_there, is_there, read_note,
+    sync, unless,
 };
+use crate::{inputs, merging};
 
-/// Starts an attempt: fences the earlier ones, and undoes what their ranks did from `epoch` on. It
-/// fails if a file that they read meanwhile has changed. No rank of the attempt may run before it returns.
-pub fn roll_back(working_directory: &Path, job: u64, attempt: u32, epoch: u64) -> Result<()> {
+/// Starts an attempt: fences the earlier ones, and undoes what their ranks did from `epoch` on. No rank
+/// of the attempt may run before it returns. A replay fails if a file that they read meanwhile has
+/// changed, and a resume if one that they had written by then has.
+pub fn roll_back(working_directory: &Path, job: u64, attempt: u64, epoch: u64) -> Result<()> {
     let store = Store::find(working_directory, job, attempt)?;
     store.take_over()?;
-    let (obsolete, due) = store.periods(epoch)?;
+    stage::close_earlier(&store)?;
+    merging::drop_undone(&store)?;
+    let Periods { earlier, due, .. } = store.periods(epoch)?;
     if due[0].attempt == Some(attempt) {
         return Ok(());
     }
-    let mut notes = Notes::default();
+    let latest = due.last().and_then(|it| it.attempt).unwrap_or(0);
+    let is_resume = generation_of(latest) != generation_of(attempt);
+    let is_merged = is_there(&due[0].folder(&store.root).join(merging::MERGED));
+    ensure!(due[0].epoch == epoch || !is_merged, store::TOO_FAR);
+    let (mut notes, mut outputs) = (Notes::default(), Outputs::default());
     due.iter().try_for_each(|it| notes.add_period(&it.folder(&store.root)))?;
+    if is_resume {
+        let folders = earlier.iter().map(|it| it.folder(&store.root));
+        outputs = Outputs::read(folders.chain([store.root.clone()]))?;
+        outputs.drop_removed();
+        outputs.check(|it| !notes.names.contains_key(it))?;
+        exports::note_resume(&store, due[0].epoch)?;
+        notes.inputs.clear();
+        // The user may have renamed a file to keep it.
+        notes.files.values_mut().for_each(|it| it.needs_copy = true);
+    }
     Undo { store: &store, files: notes.files }.put_back(&notes.names)?;
+    outputs.check(|it| notes.names.contains_key(it))?;
     notes.inputs.iter().try_for_each(|(path, &version)| inputs::check(path, version))?;
-    // This commits the rollback, since only the latest attempt's periods count.
+    // This commits the rollback, since it takes the place of all periods from its epoch on.
     store.begin_period(due[0].epoch)?;
-    Ok(store.delete(&[obsolete, due].concat())?)
+    merging::drop_undone(&store)
 }
 
 /// What is known of a file that a period has kept.
@@ -46,8 +68,8 @@ struct History {
     /// The earliest copy of each block that was overwritten.
     blocks: BTreeMap<u64, PathBuf>,
     is_changed: bool,
-    /// Whether a process that was writing to it may be alive.
-    has_writer: bool,
+    /// Whether it cannot be mended in place, as when a process that was writing to it may be alive.
+    needs_copy: bool,
 }
 
 /// Histories by store and inode.
@@ -73,13 +95,7 @@ impl Notes {
             }
         }
         for (_, link) in entries(folder, "part")? {
-            let part = link.read_link()?;
-            ensure!(
-                part.join("id").read_link().is_ok_and(|id| link.ends_with(id)),
-                "ranks have changed files under `{}`, which not all machines share",
-                part.ancestors().nth(2).unwrap_or(&part).display()
-            );
-            self.add_part(&part)?;
+            self.add_part(&store::shared_part(&link)?)?;
         }
         self.add_part(folder)
     }
@@ -108,7 +124,7 @@ impl Notes {
                 machine == this_machine && Pid::from_raw(pid as i32).is_some_and(is_gone);
             let history = self.files.entry((root.into(), inode)).or_default();
             history.is_changed = true;
-            history.has_writer |= !has_ended;
+            history.needs_copy |= !has_ended;
         }
         Ok(())
     }
@@ -132,47 +148,40 @@ impl Undo<'_> {
                 later.push((path, root, *original));
             }
         }
-        for &(path, _, original) in later.iter().rev() {
+        for &(path, root, original) in later.iter().rev() {
             if is_in_folder(path) && is_in_the_way(path, original)? {
-                self.remove(path).with_context(|| why(path))?;
+                // A folder stays if it holds a file that no rank has put there.
+                let removed = Stage::open(self.store, root, 0)?.remove(path);
+                unless(ErrorKind::DirectoryNotEmpty, removed).with_context(|| why(path))?;
             }
         }
         for (path, root, original) in later {
             self.restore(path, root, original).with_context(|| why(path))?;
         }
         let folders = BTreeSet::from_iter(names.keys().filter_map(|it| it.parent()));
+        folders.iter().for_each(|it| stage::remove_drafts(self.store, it));
         Ok(folders.into_iter().try_for_each(|it| if_there(sync(it)).map(drop))?)
     }
 
-    fn remove(&self, path: &Path) -> io::Result<()> {
-        match path.symlink_metadata()?.is_dir() {
-            // It stays if it holds a file that no rank has put there.
-            true => unless(ErrorKind::DirectoryNotEmpty, fs::remove_dir(self.store.gated(path))),
-            false => fs::remove_file(self.store.gated(path)),
-        }
-    }
-
     fn restore(&mut self, path: &Path, root: &Path, original: Original) -> Result<()> {
-        let gated = self.store.gated(path);
-        let mode = match original {
-            Original::Absent => return Ok(()),
+        let (store, found) = (self.store, if_there(path.symlink_metadata())?);
+        let stage = || Stage::open(store, root, 0);
+        match original {
+            Original::Absent => {}
             Original::Folder { mode } => {
-                unless(ErrorKind::AlreadyExists, fs::create_dir(&gated))?;
-                mode
+                if found.is_none() {
+                    stage()?.create(path, |it| fs::create_dir(it))?;
+                }
+                if path.symlink_metadata()?.mode() != mode {
+                    fs::set_permissions(store.gated(path), Permissions::from_mode(mode))?;
+                }
             }
             Original::File(kept) => {
                 let source = self.restore_contents(root, kept)?;
-                let inode = |it: &Path| it.symlink_metadata().map(|it| it.ino());
-                if if_there(inode(path))? != Some(inode(&source)?) {
-                    let draft = self.store.gated(&source.with_file_name("restored"));
-                    unless(ErrorKind::NotFound, fs::remove_file(&draft))?;
-                    fs::hard_link(source, &draft).and_then(|()| fs::rename(draft, &gated))?;
+                if found.map(|it| it.ino()) != Some(source.symlink_metadata()?.ino()) {
+                    stage()?.replace(path, |it| fs::hard_link(source, it))?;
                 }
-                kept.mode
             }
-        };
-        if path.symlink_metadata()?.mode() != mode {
-            fs::set_permissions(gated, Permissions::from_mode(mode))?;
         }
         Ok(())
     }
@@ -186,18 +195,21 @@ impl Undo<'_> {
         }
         let old = self.store.gated(&history.place);
         self.store.note_writer(history.place.parent().unwrap_or(root), kept.inode)?;
-        let in_place = (!history.has_writer).then(|| File::options().write(true).open(&old));
+        let mode = Permissions::from_mode(kept.mode);
+        if old.metadata()?.permissions() != mode {
+            fs::set_permissions(&old, mode.clone())?;
+        }
+        let in_place = (!history.needs_copy).then(|| File::options().write(true).open(&old));
         let mut file = if let Some(Ok(file)) = in_place {
             file
         } else {
             // This name goes with the old period.
-            history.place.set_file_name(format!("copy-{}", kept.inode));
-            let place = self.store.gated(&history.place);
-            unless(ErrorKind::NotFound, fs::remove_file(&place))?;
-            let mut copy = File::create_new(place)?;
+            history.place.set_file_name(format!("copy-{}-{}", kept.inode, self.store.attempt));
+            let mut copy = File::create_new(self.store.gated(&history.place))?;
             io::copy(&mut File::open(&old)?.take(kept.len), &mut copy)?;
             // Only a member of the group can keep it.
             _ = std::os::unix::fs::fchown(&copy, None, Some(old.metadata()?.gid()));
+            copy.set_permissions(mode)?;
             copy
         };
         let len = file.metadata()?.len();

@@ -27,7 +27,6 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::RawFd;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
 use std::process::Command;
 
 pub use fingerprint::{Fingerprint, Processor};
@@ -45,10 +44,10 @@ const THREAD_COUNTS: [&str; 4] =
 /// Which rank a process runs, and for which attempt of which job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Run {
-    /// The job's identity. A job that resumes an export has a new one.
+    /// The identity of the first job among those that have led to this one by exports.
     pub job: u64,
-    /// It grows with each rollback.
-    pub attempt: u32,
+    /// It grows with each rollback or resume.
+    pub attempt: u64,
     /// The rank in `MPI_COMM_WORLD`.
     pub rank: u32,
 }
@@ -108,7 +107,7 @@ pub fn restore(fd: RawFd) -> String {
 }
 
 /// Returns a restored rank to its working directory, and opens its files again. No rank may run
-/// between its [`save`] and this, unless [`roll_back`] has undone that.
+/// between its [`save`] and this, unless [`files::roll_back`] has undone that.
 pub fn reopen(run: Run) -> Result<(), String> {
     let resumed = files::recorder().as_mut().map_or(Ok(()), |it| it.resume(run.job, run.attempt));
     resumed
@@ -117,26 +116,10 @@ pub fn reopen(run: Run) -> Result<(), String> {
         .map_err(sentence)
 }
 
-/// Tells a rank that `epoch` begins, and that no epoch before `saved` will run again. Epochs are
-/// numbered as for [`roll_back`]. The numbers must grow, but may have gaps.
-pub fn on_epoch(epoch: u64, saved: u64) {
-    files::recorder().iter_mut().for_each(|it| it.on_epoch(epoch, saved));
-}
-
-/// Prepares for a job's changes to files, before it is submitted.
-pub fn prepare_files(cwd: &Path, job: u64) -> Result<(), String> {
-    files::prepare(cwd, job).map_err(sentence)
-}
-
-/// Starts an attempt, before any of its ranks runs: fences the ranks of earlier attempts, and undoes
-/// what they did to files from `epoch` on. The first attempt needs it too.
-pub fn roll_back(cwd: &Path, job: u64, attempt: u32, epoch: u64) -> Result<(), String> {
-    files::roll_back(cwd, job, attempt, epoch).map_err(sentence)
-}
-
-/// Deletes what was kept for the rollbacks of a job that has ended.
-pub fn forget(cwd: &Path, job: u64) {
-    files::forget(cwd, job);
+/// Tells a rank that `epoch` begins. Epochs are numbered as for [`files::roll_back`]. The numbers must
+/// grow, but may have gaps.
+pub fn on_epoch(epoch: u64) {
+    files::recorder().iter_mut().for_each(|it| it.on_epoch(epoch));
 }
 
 fn sentence(error: anyhow::Error) -> String {

@@ -34,7 +34,7 @@ pub fn save(fd: RawFd) -> Result<Saved> {
     let mut recorder = stencil_mpi_files::recorder();
     attributes::check_is_alone()?;
     let open_files = descriptors::Table::note(fd)?;
-    recorder.as_mut().map_or(Ok(()), |it| it.end_period(&open_files.paths()))?;
+    recorder.as_mut().map_or(Ok(()), |it| it.end_period(Some(&open_files.paths())))?;
     let (attributes, entries) = (Attributes::note()?, vdso::entries()?);
     let (mut survey, mut outcome) = (Survey::default(), Ok(()));
     let handover = machine::suspend(&mut |stack_pointer| {

@@ -3,39 +3,45 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use stencil_client::protocol::client::Refusal;
-use stencil_client::{DriverState, Job, Launch, Result};
+use stencil_client::protocol::client::{JobSpec, Refusal};
+use stencil_client::{Cluster, DriverState, Job, Launch, Result};
 use stencil_model::{Dtype, Edge, Edit, Grid, Layout, PartitionId, Reduce, Topology};
 
+use crate::exports::ExportWatch;
 use crate::{Program, kernel, output, pace};
 
-/// Runs `program` as `job` until it ends, and shows what it prints. It carries on from where an
-/// earlier driver, or the job's export, left off.
-pub fn drive(job: &mut Job, program: &Program, checkpoint_every: Option<Duration>) -> Result<()> {
+/// Runs `program` as `job`, which `cluster` has opened for `spec`, until it ends, and shows what it prints.
+/// It carries on from where an earlier driver, or the job's export, left off.
+pub fn drive(job: &mut Job, program: &Program, cluster: &Cluster, spec: &JobSpec) -> Result<()> {
     declare_ranks(job, program.ranks)?;
     let images = job.field("images", Layout::List(Dtype::U8))?;
     let printed = job.field("printed", Layout::List(Dtype::U8))?;
-    let encode = |it: &Program| postcard::to_stdvec(it).expect("a program can be encoded");
     // A rank takes its environment from its image, so a later driver's may differ.
-    let identity = encode(&Program { variables: Vec::new(), is_logged: false, ..program.clone() });
-    let state =
-        |budget: u64| DriverState { data: identity.clone().into(), scalars: vec![budget.into()] };
-    let mut budget = pace::BUDGET_FIRST;
-    if let Some(saved) = job.resume_loop(state(budget))? {
-        let Some(scalar) =
-            saved.scalars.first().and_then(|it| it.literal()).filter(|_| saved.data == identity)
-        else {
+    let identity = encode(Program { variables: Vec::new(), is_logged: false, ..program.clone() });
+    let state = |budget: u64, first: u64| DriverState {
+        data: identity.clone().into(),
+        scalars: vec![budget.into(), first.into()],
+    };
+    let (folder, id) = (Path::new(&program.folder), job.incarnation().map_or(0, |it| it.0));
+    // A resumed job keeps its files' history with that of the first job from which it descends.
+    let (mut budget, mut first) = (pace::BUDGET_FIRST, id);
+    if let Some(saved) = job.resume_loop(state(budget, first))? {
+        let numbers =
+            Vec::from_iter(saved.scalars.iter().filter_map(|it| Some(it.literal()?.u64())));
+        let Some(numbers) = numbers.try_into().ok().filter(|_| saved.data == identity) else {
             job.detach();
             return Err(Refusal::Invalid(OTHER_PROGRAM.into()).into());
         };
-        budget = scalar.u64();
+        [budget, first] = numbers;
     }
-    let (folder, id) = (Path::new(&program.folder), job.incarnation().map_or(0, |it| it.0));
-    if let Err(why) = stencil_mpi_image::prepare_files(folder, id) {
+    if let Err(error) = stencil_mpi_files::prepare(folder, first, id) {
+        let why = format!("{error:#}");
         job.fail(&why);
         return Err(Refusal::Invalid(why).into());
     }
-    let kernel = job.builtin_with(kernel::NAME, encode(program))?;
+    let checkpoint_every = spec.checkpoint_every_ms.map(Duration::from_millis);
+    let mut exports = ExportWatch::new(cluster, &spec.name, checkpoint_every);
+    let kernel = job.builtin_with(kernel::NAME, encode((program, first)))?;
     let phase = |phase: u64| Launch::new(kernel).writes(images).param(phase).reduce(Reduce::Sum);
     let wanted = checkpoint_every.map_or(pace::ITERATION, |every| pace::ITERATION.min(every / 4));
     loop {
@@ -48,18 +54,30 @@ pub fn drive(job: &mut Job, program: &Program, checkpoint_every: Option<Duration
         job.end_iteration()?;
         job.fetch(printed)?.iter().for_each(|(_, printed)| output::show(printed));
         if job.read(has_ended)?.u64() != 0 {
-            return job.finish().map(|()| stencil_mpi_image::forget(folder, id));
+            let knows_exports = exports.update(folder, first, id);
+            job.finish()?;
+            if knows_exports {
+                stencil_mpi_files::forget(folder, first);
+            }
+            return Ok(());
         }
         // A budget changes only where a restart point will tell a later driver of it.
         if !is_repeat {
             budget = pace::next_budget(budget, began.elapsed(), wanted);
         }
-        job.restart_point(state(budget))?;
+        job.restart_point(state(budget, first))?;
+        if exports.is_due() {
+            exports.update(folder, first, id);
+        }
     }
 }
 
 const OTHER_PROGRAM: &str = "the job began with another command, number of ranks or working \
     directory; give the same ones, or use another name";
+
+fn encode(value: impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(&value).expect("a program can be encoded")
+}
 
 fn declare_ranks(job: &mut Job, ranks: u32) -> Result<()> {
     // Placement keeps ranks with neighbouring numbers together.

@@ -74,6 +74,12 @@ impl From<String> for Failure {
     }
 }
 
+impl From<anyhow::Error> for Failure {
+    fn from(error: anyhow::Error) -> Self {
+        format!("{error:#}").into()
+    }
+}
+
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Self {
         format!("cannot run an MPI rank: {error}").into()

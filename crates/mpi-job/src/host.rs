@@ -15,8 +15,6 @@ use crate::Program;
 pub struct Host {
     pub program: Program,
     pub file: File,
-    /// The place in the job's record of the latest iteration.
-    pub place: AtomicU64,
     /// By rank, about how large its image would be.
     pub image_bytes: Vec<AtomicU64>,
     mapping: MmapRaw,
@@ -33,7 +31,7 @@ impl Host {
         let mapping = MmapRaw::map_raw(&file)?;
         mapping.advise(memmap2::Advice::DontDump)?;
         let image_bytes = (0..program.ranks).map(|_| AtomicU64::new(0)).collect();
-        Ok(Self { program, file, place: AtomicU64::new(0), image_bytes, mapping })
+        Ok(Self { program, file, image_bytes, mapping })
     }
 
     pub fn segment(&self) -> Segment<'_> {

@@ -3,18 +3,16 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use bytemuck::{Pod, Zeroable};
 use parking_lot::Mutex;
 use stencil_model::files::Lineage;
 use stencil_model::resident::{Peers, Resident};
 use stencil_model::{
-    Buffer, FieldId, Iteration, Kernel, KernelError, PartitionId, Registry, ResidentKernel, Serial,
-    Task,
+    Buffer, FieldId, Iteration, Kernel, KernelError, PartitionId, Registry, ResidentKernel, Task,
 };
-use stencil_mpi_image::roll_back;
+use stencil_mpi_files as files;
 use stencil_mpi_rank::shared::{Order, Round};
 
 use crate::failure::Failure;
@@ -37,15 +35,26 @@ pub const RUN: u64 = 2;
 /// Adds the kernel to those that workers have.
 pub fn register(registry: &mut Registry) {
     registry.add_configured(NAME, |config| {
-        let program = postcard::from_bytes(config).map_err(|error| error.to_string())?;
+        let (program, first_job) =
+            postcard::from_bytes(config).map_err(|error| error.to_string())?;
         let host = Host::new(program).map_err(|error| Failure::from(error).on_worker())?;
-        Ok(Ranks { host: host.into(), here: Mutex::default(), latest: Mutex::default() })
+        Ok(Ranks {
+            host: host.into(),
+            first_job,
+            attempt: OnceLock::new(),
+            here: Mutex::default(),
+            latest: Mutex::default(),
+        })
     });
 }
 
 /// One worker's ranks. A rollback loads the kernel afresh, so this lasts for one attempt.
 struct Ranks {
     host: Arc<Host>,
+    /// The job that made the store of the ranks' files.
+    first_job: u64,
+    /// That store's number for this attempt.
+    attempt: OnceLock<u64>,
     here: Mutex<BTreeMap<u32, Weak<SharedProcess>>>,
     /// The latest iteration to be run, and whether the program ended in it.
     latest: Mutex<Option<(Iteration, Result<bool, KernelError>)>>,
@@ -54,20 +63,11 @@ struct Ranks {
 /// `None` for a rank that had ended when it was saved.
 type SharedProcess = Mutex<Option<Process>>;
 
-/// What a rank's field begins with. Its image follows, unless it has ended.
-#[derive(Clone, Copy, PartialEq, Eq, Pod, Zeroable)]
-#[repr(C)]
-struct SavedBy {
-    job: u64,
-    attempt: u64,
-    /// The place in that job's record of the last iteration that the rank had run.
-    place: u64,
-}
-
+/// A rank's field begins with the attempt that saved it. Its image follows, unless it has ended.
 struct Rank {
     id: u32,
     field: FieldId,
-    saved_by: SavedBy,
+    attempt: u64,
     host: Arc<Host>,
     process: Arc<SharedProcess>,
 }
@@ -78,8 +78,7 @@ impl Resident for Rank {
     }
 
     fn save(&self) -> Result<Buffer, KernelError> {
-        let saved_by = SavedBy { place: self.host.place.load(Relaxed), ..self.saved_by };
-        let mut bytes = Buffer::from(bytemuck::bytes_of(&saved_by));
+        let mut bytes = Buffer::from(bytemuck::bytes_of(&self.attempt));
         if let Some(process) = self.process.lock().as_mut().filter(|it| !it.has_ended()) {
             process.save(&mut bytes).map_err(Failure::on_worker)?;
         }
@@ -96,21 +95,53 @@ impl Resident for Rank {
 }
 
 impl Ranks {
-    /// Starts the task's rank from its field. Rank 0 first undoes what lost attempts did to files.
-    fn start(&self, task: &mut Task<'_>, lineage: Lineage) -> Result<Rank, Failure> {
+    fn folder(&self) -> &Path {
+        self.host.program.folder.as_ref()
+    }
+
+    fn attempt(&self, lineage: &Lineage) -> Result<u64, Failure> {
+        if let Some(&attempt) = self.attempt.get() {
+            return Ok(attempt);
+        }
+        let first = files::first_attempt(self.folder(), self.first_job, lineage.job)?;
+        Ok(*self.attempt.get_or_init(|| first + u64::from(lineage.attempt)))
+    }
+
+    /// Gives the task's partition a process, unless it has one. Rank 0's also sees to the files.
+    fn start(
+        &self,
+        task: &mut Task<'_>,
+        attempt: u64,
+        resident: &mut Option<Box<dyn Resident>>,
+    ) -> Result<(), Failure> {
+        if resident.is_none() {
+            *resident = Some(Box::new(self.restore(task, attempt)?));
+        }
+        if task.partition.0 == 0 {
+            files::prune(self.folder(), self.first_job, attempt)?;
+        }
+        Ok(())
+    }
+
+    /// Starts the task's rank from its field. Unless it has only moved, rank 0 first puts the files
+    /// back as they were when it was saved.
+    fn restore(&self, task: &mut Task<'_>, attempt: u64) -> Result<Rank, Failure> {
         let (id, host, stored) =
             (task.partition.0, &self.host, std::mem::take(&mut task.writes[0]));
-        let saved_by = SavedBy { job: lineage.job, attempt: lineage.attempt.into(), place: 0 };
-        if id == 0 {
-            let earlier = stored.get(..size_of::<SavedBy>()).map(bytemuck::pod_read_unaligned);
-            undo_files(Path::new(&host.program.folder), lineage, earlier)?;
+        let saved_by = stored.get(..size_of::<u64>()).map(bytemuck::pod_read_unaligned);
+        if id == 0 && saved_by != Some(attempt) {
+            let (folder, epoch) = (self.folder(), task.iteration.0);
+            files::check_descent(folder, self.first_job, saved_by.unwrap_or(attempt), epoch)?;
+            // The files of a rank that may be alive would have to be copied.
+            spawn::after_kills(|| ());
+            files::roll_back(folder, self.first_job, attempt, epoch)?;
         }
-        let process = Arc::new(Mutex::new(match stored.get(size_of::<SavedBy>()..) {
+        let process = Arc::new(Mutex::new(match stored.get(size_of::<u64>()..) {
             Some([]) => None,
             image => Some(Process::start(host, id, image.unwrap_or_default())?),
         }));
         self.here.lock().insert(id, Arc::downgrade(&process));
-        Ok(Rank { id, field: task.launch.writes[0], saved_by, host: host.clone(), process })
+        Ok(Rank { id, field: task.launch.writes[0], attempt, host: host.clone(), process })
     }
 
     /// Runs all this worker's ranks through the iteration, unless an earlier task of it has.
@@ -144,21 +175,6 @@ impl Ranks {
     }
 }
 
-/// Puts the program's files back as they were when rank 0 was saved, unless it has only moved.
-fn undo_files(folder: &Path, lineage: Lineage, saved_by: Option<SavedBy>) -> Result<(), String> {
-    let Lineage { job, attempt, serial, .. } = lineage;
-    if saved_by.is_none_or(|by| (by.job, by.attempt) != (job, attempt.into())) {
-        // The files of a rank that may be alive would have to be copied.
-        spawn::after_kills(|| ());
-        roll_back(folder, job, attempt, serial.block)?;
-    }
-    if let Some(exported) = saved_by.filter(|by| by.job != job) {
-        // That job may have run on. If this cannot be undone, the ranks refuse the changed files.
-        _ = roll_back(folder, exported.job, u32::MAX, exported.place + 1);
-    }
-    Ok(())
-}
-
 impl ResidentKernel for Ranks {
     fn run(
         &self,
@@ -166,17 +182,12 @@ impl ResidentKernel for Ranks {
         resident: &mut Option<Box<dyn Resident>>,
         peers: &mut dyn Peers,
     ) -> Result<(), KernelError> {
-        let (id, lineage) = (task.partition.0, *task.lineage.ok_or("it needs a worker")?);
-        let Lineage { job, attempt, serial: Serial { block: place, .. }, saved, .. } = lineage;
-        self.host.place.store(place, Relaxed);
-        let (action, round, attempt) = (Order::RUN, Round::first(task.iteration.0), attempt.into());
-        let order = Order { action, round, budget: 0, job, attempt, place, saved };
+        let (id, lineage) = (task.partition.0, task.lineage.ok_or("it needs a worker")?);
+        let (job, attempt) = (self.first_job, self.attempt(lineage).map_err(Failure::on_worker)?);
+        let (action, round) = (Order::RUN, Round::first(task.iteration.0));
+        let order = Order { action, round, budget: 0, job, attempt };
         let has_ended = match task.params[0].u64() {
-            START if resident.is_some() => return Ok(()),
-            START => {
-                *resident = Some(Box::new(self.start(task, lineage).map_err(Failure::on_worker)?));
-                return Ok(());
-            }
+            START => return self.start(task, attempt, resident).map_err(Failure::on_worker),
             OPEN => {
                 let open =
                     |process: &mut Process| process.open_files(order).map_err(Failure::on_worker);

@@ -6,6 +6,7 @@
 //! their messages until all the job's ranks have stopped. So an iteration ends at a consistent cut.
 
 mod driver;
+mod exports;
 mod failure;
 mod host;
 mod kernel;

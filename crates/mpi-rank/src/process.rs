@@ -48,7 +48,7 @@ pub fn save() -> bool {
 
 /// Obeys [`Order::OPEN`].
 pub fn open_files(rank: u32, order: &Order, is_restored: bool) {
-    let run = Run { job: order.job, attempt: order.attempt as u32, rank };
+    let run = Run { job: order.job, attempt: order.attempt, rank };
     let outcome = match is_restored {
         true => image::reopen(run),
         false => image::begin((order.attempt != Order::REFERENCE).then_some(run)),

@@ -199,7 +199,7 @@ impl Rank {
                 action => {
                     if action == Order::RUN {
                         self.clock = 0;
-                        on_epoch(order.place, order.saved);
+                        on_epoch(order.round.iteration());
                     }
                     self.has_progressed &= action != Order::RUN_SETTLED;
                     (self.round, self.budget) = (order.round, order.budget as u32);

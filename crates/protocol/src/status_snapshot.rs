@@ -45,6 +45,8 @@ pub struct StatusSnapshot {
     pub loads: Vec<(PartitionId, u64)>,
     /// The new events.
     pub events: Vec<Event>,
+    /// Whether an export is due or under way.
+    pub is_exporting: bool,
 }
 
 /// What one kernel costs.

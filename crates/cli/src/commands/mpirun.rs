@@ -63,11 +63,10 @@ fn drive(args: &Args, program: Program, context: &Context) -> Result<()> {
     }
     args.resume.prepare(&site.cluster, &spec.name, context)?;
     spec.is_rerun = args.resume.resume_from.is_some();
-    let checkpoint_every = spec.checkpoint_every_ms.map(Duration::from_millis);
-    let mut job = site.cluster.open(spec)?;
+    let mut job = site.cluster.open(spec.clone())?;
     let monitor = job.monitor();
     std::thread::spawn(move || show_notices(&monitor));
-    stencil_mpi_job::drive(&mut job, &program, checkpoint_every).map_err(|error| match error {
+    stencil_mpi_job::drive(&mut job, &program, &site.cluster, &spec).map_err(|error| match error {
         stencil_client::Error::Failed(Failure::NotDeterministic { place }) => Error::failed(format!(
             "the ranks sent other messages when iteration {} was run again after a failure. They \
              must send nothing that depends on a clock, their machine or uninitialised memory",

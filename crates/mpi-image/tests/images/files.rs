@@ -1,5 +1,6 @@
 //! Files are as after a run with no fault.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -21,12 +22,14 @@ pub const TESTS: Functions = named![
     what_cannot_be_undone_is_refused,
     an_image_is_refused_if_the_files_are_from_before_it,
     files_on_another_file_system_are_undone_if_it_is_shared,
-    a_resumed_export_refuses_files_that_the_old_job_went_on_to_change,
+    old_exports_are_resumed_among_random_faults,
+    a_resume_names_the_outputs_that_are_missing_or_changed,
+    a_resume_is_refused_without_the_store,
+    an_export_keeps_one_copy_until_it_is_replaced,
+    an_export_is_refused_once_an_earlier_one_was_resumed,
 ];
 
 const EPOCHS: u64 = 12;
-/// Epochs' numbers have gaps, as they do on a cluster.
-const STRIDE: u64 = 2;
 
 /// The orders of one epoch. Those in one turn are carried out at the same time.
 fn turns(seed: u64, epoch: u64) -> Vec<Vec<(usize, String)>> {
@@ -76,15 +79,19 @@ struct FaultyRun {
     stale: Vec<Process>,
     epoch: u64,
     saved: (u64, Vec<Vec<u8>>),
+    has_exports: bool,
+    /// By series, a checkpoint that was saved.
+    exports: BTreeMap<u64, (u64, Vec<Vec<u8>>)>,
     job: Job,
 }
 
 impl FaultyRun {
-    fn check(seed: u64) {
+    fn check(seed: u64, has_exports: bool) {
         let (job, wanted, random) =
             (job_with_old_files(seed), reference(seed), StdRng::seed_from_u64(seed));
-        let (ranks, stale, epoch, saved) = Default::default();
-        let mut run = Self { seed, random, wanted, ranks, stale, epoch, saved, job };
+        let (ranks, stale, epoch, saved, exports) = Default::default();
+        let mut run =
+            Self { seed, random, wanted, ranks, stale, epoch, saved, has_exports, exports, job };
         run.recover();
         while run.epoch < EPOCHS {
             if run.try_epoch() { run.between_epochs() } else { run.recover() }
@@ -92,6 +99,11 @@ impl FaultyRun {
         run.ranks.drain(..).for_each(|it| assert!(it.finish().success()));
         run.stale.drain(..).for_each(|it| _ = it.finish());
         run.check_tree();
+    }
+
+    /// Epochs' numbers may have gaps, unless they are exported.
+    fn stride(&self) -> u64 {
+        if self.has_exports { 1 } else { 2 }
     }
 
     fn check_tree(&self) {
@@ -105,12 +117,20 @@ impl FaultyRun {
 
     /// Returns false if a fault strikes, while ranks are at work.
     fn try_epoch(&mut self) -> bool {
-        let begin = format!("epoch {} {}", self.epoch * STRIDE, self.saved.0 * STRIDE);
+        let mut pruning = Process::start(self.job.folder.path(), None);
+        pruning.ask("nothing").unwrap();
+        pruning.tell(&self.job.release(self.saved.0 * self.stride()));
+        if self.has_exports && self.random.random_bool(0.1) {
+            self.lose(pruning);
+            return false;
+        }
+        pruning.reply().unwrap();
+        let begin = format!("epoch {}", self.epoch * self.stride());
         self.ranks.iter_mut().for_each(|it| drop(it.ask(&begin).unwrap()));
         let mut wanted = self.wanted.replies[self.epoch as usize].iter();
         for turn in turns(self.seed, self.epoch) {
             turn.iter().for_each(|(rank, order)| self.ranks[*rank].tell(order));
-            if self.job.attempt < 12 && self.random.random_bool(0.06) {
+            if (self.job.attempt as u32) < 12 && self.random.random_bool(0.06) {
                 return false;
             }
             self.stale.choose(&mut self.random).inspect(|it| it.signal(libc::SIGCONT));
@@ -141,6 +161,26 @@ impl FaultyRun {
                 self.saved = (self.epoch, images);
             }
         }
+        if self.has_exports {
+            self.export_or_resume();
+        }
+    }
+
+    fn export_or_resume(&mut self) {
+        let generation = self.job.attempt >> 32;
+        if self.saved.0 > 0 && self.random.random_bool(0.25) {
+            let (series, epoch) = (2 * generation + self.epoch % 2, self.saved.0);
+            self.job.ask(&format!("export {} {series} {epoch}", self.job.id)).unwrap();
+            self.exports.insert(series, self.saved.clone());
+        }
+        if let Some(export) = self.exports.values().choose(&mut self.random)
+            && (self.epoch, generation < 2) == (EPOCHS, true)
+        {
+            self.saved = export.clone();
+            self.exports.retain(|_, it| it.0 <= self.saved.0);
+            self.job.begin_generation().unwrap();
+            self.recover();
+        }
     }
 
     /// Kills a process at some point in its work, or pauses it there, or lets it run on.
@@ -164,11 +204,11 @@ impl FaultyRun {
         }
         self.epoch = self.saved.0;
         while self.random.random_bool(0.4) {
-            let interrupted = self.job.start_rollback(self.epoch * STRIDE);
+            let interrupted = self.job.start_rollback(self.epoch * self.stride());
             self.lose(interrupted);
         }
         self.job
-            .roll_back(self.epoch * STRIDE)
+            .roll_back(self.epoch * self.stride())
             .unwrap_or_else(|why| panic!("seed {}: {why}", self.seed));
         self.check_tree();
         let start = |rank| self.job.start_rank(rank, self.saved.1.get(rank).map(Vec::as_slice));
@@ -176,18 +216,26 @@ impl FaultyRun {
     }
 }
 
-/// `SEEDS=100..2000` runs others.
-fn random_operations_survive_random_faults() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..12".into());
+/// `SEEDS=100..2000` gives others.
+fn seeds(default: &str) -> std::ops::Range<u64> {
+    let seeds = std::env::var("SEEDS").unwrap_or(default.into());
     let (first, end) = seeds.split_once("..").unwrap();
-    (first.parse().unwrap()..end.parse().unwrap()).for_each(FaultyRun::check);
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+fn random_operations_survive_random_faults() {
+    seeds("0..12").for_each(|seed| FaultyRun::check(seed, false));
+}
+
+fn old_exports_are_resumed_among_random_faults() {
+    seeds("0..4").for_each(|seed| FaultyRun::check(seed, true));
 }
 
 /// Starts an attempt of one rank, and gives it orders.
-fn run(job: &mut Job, orders: &[&str]) -> Result<Process, String> {
+pub fn run(job: &mut Job, orders: &[&str]) -> Result<Process, String> {
     job.roll_back(0)?;
     let mut rank = job.start_rank(0, None)?;
-    ["epoch 0 0"].iter().chain(orders).try_for_each(|it| rank.ask(it).map(drop))?;
+    ["epoch 0"].iter().chain(orders).try_for_each(|it| rank.ask(it).map(drop))?;
     Ok(rank)
 }
 
@@ -221,7 +269,7 @@ fn an_append_copies_nothing() {
     let mut rank = run(&mut job, &["hold log", "add"]).unwrap();
     assert!(rank.bytes_moved() < 1_000_000);
     rank.save();
-    rank.ask("epoch 1 1").and_then(|_| rank.ask("add")).unwrap();
+    rank.ask("epoch 1").and_then(|_| rank.ask("add")).unwrap();
     drop(rank);
     job.roll_back(1).unwrap();
     let status = job.path("log").metadata().unwrap();
@@ -248,7 +296,7 @@ fn a_save_and_an_exit_sync_what_was_written() {
     };
     rank.save();
     ["closed", "open"].into_iter().for_each(check);
-    rank.ask("epoch 1 0").and_then(|_| rank.ask("add")).unwrap();
+    rank.ask("epoch 1").and_then(|_| rank.ask("add")).unwrap();
     assert!(rank.finish().success());
     check("open");
 }
@@ -309,18 +357,74 @@ fn files_on_another_file_system_are_undone_if_it_is_shared() {
     assert_says(job.roll_back(0), "not all machines share");
 }
 
-fn a_resumed_export_refuses_files_that_the_old_job_went_on_to_change() {
+/// A job that was exported after each of its first two epochs, and has saved each of its ten.
+fn exported_job() -> (Job, Tree) {
     let mut job = Job::new();
-    let mut rank = run(&mut job, &["write early 1"]).unwrap();
-    let image = rank.save();
-    rank.ask("epoch 1 1").and_then(|_| rank.ask("write late 1")).unwrap();
-    drop(rank);
+    let orders = ["mkdir out", "write out/small 3", "write out/large 2000000", "hold log", "add"];
+    let (mut rank, exported) = (run(&mut job, &orders).unwrap(), job.tree());
+    for epoch in 1..=10 {
+        rank.save();
+        if epoch <= 2 {
+            job.ask(&format!("export {} {epoch} {epoch}", job.id)).unwrap();
+        }
+        job.ask(&job.release(epoch)).unwrap();
+        for order in [&format!("epoch {epoch}"), "add", "write new 1000000", "rename new restart"] {
+            rank.ask(order).unwrap();
+        }
+    }
+    (job, exported)
+}
+
+fn resume(job: &mut Job, epoch: u64) -> Result<String, String> {
+    job.begin_generation()?;
+    job.ask(&format!("descent {} 1 {epoch}", job.id)).and_then(|_| job.roll_back(epoch))
+}
+
+fn a_resume_names_the_outputs_that_are_missing_or_changed() {
+    let (mut job, exported) = exported_job();
+    for name in ["out/small", "out/large", "out"] {
+        let (path, before) = (job.path(name), job.tree());
+        fs::rename(&path, job.path("aside")).unwrap();
+        assert_says(resume(&mut job, 1), &format!("/{name}` is missing"));
+        fs::write(&path, vec![2; job.path("aside").metadata().unwrap().len() as usize]).unwrap();
+        assert_says(resume(&mut job, 1), &format!("/{name}` has changed"));
+        fs::remove_file(&path).and_then(|()| fs::rename(job.path("aside"), &path)).unwrap();
+        assert_eq!(job.tree(), before, "a refused resume undoes nothing");
+    }
+    // The store has its own link to a file that the job went on to change.
+    fs::remove_file(job.path("log")).unwrap();
     job.ask(&format!("forget {}", job.id)).unwrap();
-    // The file system's clock must move on before the next job is submitted.
-    std::thread::sleep(Duration::from_millis(20));
-    job.id ^= 1;
-    job.ask(&format!("prepare {}", job.id)).and_then(|_| job.roll_back(1)).unwrap();
-    let mut rank = job.start_rank(0, Some(&image)).unwrap();
-    rank.ask("epoch 1 1").and_then(|_| rank.ask("hold early")).unwrap();
-    assert_says(rank.ask("hold late"), "/late` was changed after the export's checkpoint");
+    resume(&mut job, 1).unwrap();
+    assert_eq!(job.tree(), exported);
+}
+
+fn a_resume_is_refused_without_the_store() {
+    let mut job = Job::new();
+    run(&mut job, &["write early 1"]).unwrap().save();
+    job.ask(&format!("forget {}", job.id)).unwrap();
+    assert_says(resume(&mut job, 1), &format!(".stencil-ranks-{:016x}` is missing", job.id));
+}
+
+fn an_export_keeps_one_copy_until_it_is_replaced() {
+    let (mut job, _) = exported_job();
+    let name = format!(".stencil-ranks-{:016x}", job.id);
+    let store = job.folder.path().ancestors().map(|it| it.join(&name)).find(|it| it.exists());
+    let restart_files = || {
+        let inside = |it: &std::path::Path| it.read_dir().unwrap().map(|it| it.unwrap());
+        let folders = inside(store.as_ref().unwrap()).filter(|it| it.file_type().unwrap().is_dir());
+        let files = folders.flat_map(|it| inside(&it.path()));
+        files.filter(|it| it.metadata().unwrap().len() == 1_000_000).count()
+    };
+    assert_eq!(restart_files(), 2, "one for the second export, and one for the saved checkpoint");
+    job.ask(&format!("export {} 2 10", job.id)).and_then(|_| job.ask(&job.release(10))).unwrap();
+    assert_eq!(restart_files(), 1);
+    let before = job.tree();
+    assert_says(resume(&mut job, 2), "a later one has replaced");
+    assert_eq!(job.tree(), before);
+}
+
+fn an_export_is_refused_once_an_earlier_one_was_resumed() {
+    let (mut job, _) = exported_job();
+    resume(&mut job, 1).unwrap();
+    assert_says(resume(&mut job, 2), "a resume from iteration 1 has undone");
 }

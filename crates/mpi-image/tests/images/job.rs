@@ -7,6 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Stdio};
 
+use stencil_mpi_files as files;
 use stencil_mpi_image::{self as image, Run, Saved};
 use tempfile::TempDir;
 use xxhash_rust::xxh3::xxh3_64;
@@ -34,16 +35,26 @@ fn obedient() {
     while let Some(line) = next_order() {
         let words = Vec::from_iter(line.split(' '));
         let number = |index: usize| words[index].parse::<u64>().unwrap();
-        let run = || Run { job: number(1), attempt: number(2) as u32, rank: number(3) as u32 };
+        let run = || Run { job: number(1), attempt: number(2), rank: number(3) as u32 };
         let here = Path::new(".");
-        let mut outcome = Ok(());
+        let (mut outcome, mut kept) = (Ok(()), Ok(()));
         match words[0] {
-            "prepare" => outcome = image::prepare_files(here, number(1)),
-            "roll_back" => outcome = image::roll_back(here, number(1), number(2) as u32, number(3)),
-            "forget" => image::forget(here, number(1)),
+            "prepare" => kept = files::prepare(here, number(1), number(2)),
+            "roll_back" => kept = files::roll_back(here, number(1), number(2), number(3)),
+            "descent" => kept = files::check_descent(here, number(1), number(2), number(3)),
+            "export" => {
+                let exports = [(words[2].into(), number(3))];
+                kept = files::note_needs(here, number(1), number(1), &exports, None)
+            }
+            "saved" => {
+                let job = number(1) ^ (number(2) >> 32);
+                kept = files::note_needs(here, number(1), job, &[], Some(number(3)))
+                    .and_then(|()| files::prune(here, number(1), number(2)))
+            }
+            "forget" => files::forget(here, number(1)),
             "begin" => outcome = image::begin(Some(run())),
             "reopen" => outcome = image::reopen(run()),
-            "epoch" => image::on_epoch(number(1), number(2)),
+            "epoch" => image::on_epoch(number(1)),
             "save" => {
                 // An image lies outside the job, so its name must not be undone.
                 let path = format!("/proc/self/fd/{}", image::RESERVED_FDS.start);
@@ -53,6 +64,7 @@ fn obedient() {
             }
             _ => model.obey(&words),
         }
+        kept.unwrap_or_else(|why| fail(&format!("{why:#}")));
         outcome.unwrap_or_else(|why| fail(&why));
         println!("{}", model.seen());
     }
@@ -115,9 +127,13 @@ impl Process {
         counts.split_whitespace().filter_map(|it| it.parse::<u64>().ok()).take(2).sum()
     }
 
+    pub fn id(&self) -> i32 {
+        self.child.id() as i32
+    }
+
     pub fn signal(&self, signal: i32) {
         // SAFETY: the child has not been waited for, so the id is still its own.
-        unsafe { libc::kill(self.child.id() as i32, signal) };
+        unsafe { libc::kill(self.id(), signal) };
     }
 
     /// Wakes it, and lets it carry out whatever orders it has.
@@ -135,7 +151,7 @@ impl Drop for Process {
 
 pub struct Job {
     pub id: u64,
-    pub attempt: u32,
+    pub attempt: u64,
     pub folder: TempDir,
 }
 
@@ -145,7 +161,7 @@ pub type Tree = BTreeMap<PathBuf, (u32, usize, u64)>;
 impl Job {
     pub fn new() -> Self {
         let job = Self { id: rand::random(), attempt: 0, folder: folder() };
-        job.ask(&format!("prepare {}", job.id)).unwrap();
+        job.ask(&format!("prepare {0} {0}", job.id)).unwrap();
         job
     }
 
@@ -168,6 +184,18 @@ impl Job {
 
     pub fn roll_back(&mut self, epoch: u64) -> Result<String, String> {
         self.start_rollback(epoch).reply()
+    }
+
+    /// Becomes a job that resumes an export. Its first rollback is the resume.
+    pub fn begin_generation(&mut self) -> Result<String, String> {
+        let generation = (self.attempt >> 32) + 1;
+        self.attempt = generation << 32;
+        self.ask(&format!("prepare {} {}", self.id, self.id ^ generation))
+    }
+
+    /// The order that releases the epochs before a saved one.
+    pub fn release(&self, epoch: u64) -> String {
+        format!("saved {} {} {epoch}", self.id, self.attempt)
     }
 
     pub fn start_rank(&self, rank: usize, image: Option<&[u8]>) -> Result<Process, String> {
@@ -198,6 +226,9 @@ impl Job {
 
 impl Drop for Job {
     fn drop(&mut self) {
-        _ = self.ask(&format!("forget {}", self.id));
+        // A store that has exports would outlast its job.
+        for folder in self.folder.path().ancestors().chain([Path::new("/dev/shm")]) {
+            _ = fs::remove_dir_all(folder.join(format!(".stencil-ranks-{:016x}", self.id)));
+        }
     }
 }

@@ -3,6 +3,8 @@
 
 mod files;
 mod job;
+#[cfg(target_arch = "x86_64")]
+mod late;
 mod operations;
 mod process;
 
@@ -33,7 +35,10 @@ fn main() {
     if let Ok(role) = std::env::var("RANK_ROLE") {
         return process::ROLES.iter().chain(job::ROLES).find(|it| it.0 == role).unwrap().1();
     }
-    let trials = process::TESTS.iter().chain(files::TESTS).map(|&(name, test)| {
+    let tests = process::TESTS.iter().chain(files::TESTS);
+    #[cfg(target_arch = "x86_64")]
+    let tests = tests.chain(late::TESTS);
+    let trials = tests.map(|&(name, test)| {
         let run = move || {
             test();
             Ok(())

@@ -36,6 +36,8 @@ impl Model {
         let random = || StdRng::seed_from_u64(words[2].parse().unwrap());
         match *words {
             ["nothing"] => {}
+            // SAFETY: it takes no pointer.
+            ["alarm"] => _ = unsafe { libc::raise(libc::SIGALRM) },
             // Ranks carry out stray orders at the same time, so those keep to their own names.
             [verb @ ("random" | "stray"), rank, _] => {
                 let mut random = random();
@@ -53,6 +55,10 @@ impl Model {
             }
             ["mkdir", path] => fs::create_dir(path).unwrap(),
             ["rename", old, new] => fs::rename(old, new).unwrap(),
+            ["remove", path] => fs::remove_file(path).unwrap(),
+            ["rmdir", path] => fs::remove_dir(path).unwrap(),
+            ["symlink", target, path] => symlink(target, path).unwrap(),
+            ["chmod", path] => fs::set_permissions(path, PermissionsExt::from_mode(0o400)).unwrap(),
             ["link", old, new] => fs::hard_link(old, new).unwrap(),
             _ => panic!("no such order: {words:?}"),
         }

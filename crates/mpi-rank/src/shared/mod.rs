@@ -20,7 +20,7 @@ use self::ring::Positions;
 pub use self::ring::Ring;
 
 /// Changes with the layout or its meaning, since a model may have been linked by another build.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 /// The variable that holds `VERSION RANK SIZE` in a rank's environment.
 pub const VARIABLE: &str = "STENCIL_MPI_RANK";
 /// A rank's descriptor of the shared memory.
@@ -122,14 +122,10 @@ pub struct Order {
     pub round: Round,
     /// The logical time at which its iteration ends.
     pub budget: u64,
-    /// Tells the job from every other.
+    /// The job whose store keeps what the ranks do to files.
     pub job: u64,
-    /// The job's attempt, or [`Self::REFERENCE`].
+    /// That store's number for the attempt, or [`Self::REFERENCE`].
     pub attempt: u64,
-    /// The place in the job's record of the round's iteration.
-    pub place: u64,
-    /// That of the last checkpoint that is known to be saved.
-    pub saved: u64,
 }
 
 impl Order {

@@ -33,6 +33,10 @@ enum Work {
 }
 
 impl Exports {
+    pub fn is_busy_with(&self, job: JobId) -> bool {
+        self.0.contains_key(&job)
+    }
+
     pub fn on_done(
         &mut self,
         machine: &MachineName,

@@ -89,6 +89,13 @@ impl Leader {
             },
             time_ms: self.now.wall_ms,
             status,
+            is_exporting: job.exports.request.is_some()
+                || job
+                    .exports
+                    .periodic
+                    .iter()
+                    .any(|it| job.exports.is_last_older_than(it.1, self.now.wall_ms))
+                || self.exports.is_busy_with(job.id),
             recent: ledger.recent(),
             busy: job
                 .allocation

@@ -1,0 +1,130 @@
+//! Which jobs share a store, and to which epochs their files may yet have to go back.
+//!
+//! A job that resumes an export carries on in the exported job's store, as its next *generation*.
+//! Its attempts outrank all earlier ones, so a resume is a rollback.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::symlink;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::store::{Period, Store, entries, make_folder, number_for, sync, unless};
+
+/// An attempt's number has its job's generation above this many bits.
+const ATTEMPT_BITS: u32 = u32::BITS;
+
+pub fn generation_of(attempt: u64) -> u64 {
+    attempt >> ATTEMPT_BITS
+}
+
+/// Enters `job` in the store of the job `first`, from which it descends, or else makes its own.
+/// Nothing else makes one, so a process that wakes after the job has ended can change no file.
+pub fn prepare(working_directory: &Path, first: u64, job: u64) -> Result<()> {
+    let root = Store::find(working_directory, first, 0)?.root;
+    if job == first {
+        make_folder(&root)?;
+        if entries(&root, "period")?.is_empty() {
+            make_folder(&Period { epoch: 0, attempt: None }.folder(&root))?;
+        }
+    }
+    ensure!(
+        entries(&root, "period").is_ok_and(|it| !it.is_empty()),
+        "`{}` is missing, so the job's files can neither be checked nor put back as they were at \
+         its export. Put that folder back, and resume again",
+        root.display()
+    );
+    for place in (0_u32..).map(|generation| root.join(format!("job-{generation}"))) {
+        unless(ErrorKind::AlreadyExists, symlink(job.to_string(), &place))?;
+        if place.read_link()? == job.to_string() {
+            break;
+        }
+    }
+    Ok(root.ancestors().take(2).try_for_each(sync)?)
+}
+
+/// The store's number for the first attempt of a job that has been [prepared](prepare).
+pub fn first_attempt(working_directory: &Path, first: u64, job: u64) -> Result<u64> {
+    let store = Store::find(working_directory, first, 0)?;
+    let jobs = entries(&store.root, "job").with_context(|| store.why_closed())?;
+    let own = jobs.iter().find(|it| it.1.read_link().is_ok_and(|id| id == job.to_string()));
+    Ok(own.with_context(|| store.why_closed())?.0[0] << ATTEMPT_BITS)
+}
+
+/// Notes that `job` has these `exports`, and will neither roll back to an epoch before
+/// `saved` nor export one. Each export has its series, in which it replaces the earlier ones.
+pub fn note_needs(
+    working_directory: &Path,
+    first: u64,
+    job: u64,
+    exports: &[(String, u64)],
+    saved: Option<u64>,
+) -> Result<()> {
+    let attempt = first_attempt(working_directory, first, job)?;
+    let root = Store::find(working_directory, first, attempt)?.root;
+    let exports = exports.iter().map(|it| ("export", number_for(it.0.as_ref()), it.1));
+    let saved = saved.map(|epoch| ("saved", generation_of(attempt), epoch));
+    Ok(exports.chain(saved).try_for_each(|(kind, key, epoch)| mark(&root, kind, key, epoch))?)
+}
+
+fn mark(root: &Path, kind: &str, key: u64, epoch: u64) -> io::Result<()> {
+    unless(ErrorKind::AlreadyExists, symlink("-", root.join(format!("{kind}-{key}-{epoch}"))))?;
+    sync(root)
+}
+
+/// The latest epoch that is marked for each key. This deletes the other marks.
+fn latest_marks(store: &Store, kind: &str) -> io::Result<BTreeMap<u64, u64>> {
+    let mut latest = BTreeMap::new();
+    for ([key, epoch, _], place) in entries(&store.root, kind)?.into_iter().rev() {
+        if *latest.entry(key).or_insert(epoch) != epoch {
+            _ = fs::remove_file(place);
+        }
+    }
+    Ok(latest)
+}
+
+/// The epoch before which this job needs only those of [`exported_epochs`]. Ask for it first.
+pub fn saved_epoch(store: &Store) -> io::Result<Option<u64>> {
+    Ok(latest_marks(store, "saved")?.remove(&generation_of(store.attempt)))
+}
+
+pub fn exported_epochs(store: &Store) -> io::Result<BTreeSet<u64>> {
+    let (exports, resumes) = (latest_marks(store, "export")?, latest_marks(store, "resumed")?);
+    Ok(exports.into_values().chain(resumes.into_values()).collect())
+}
+
+/// Notes that this job is about to undo what earlier ones did from `epoch` on.
+pub fn note_resume(store: &Store, epoch: u64) -> io::Result<()> {
+    mark(&store.gated(&store.root), "resumed", generation_of(store.attempt), epoch)
+}
+
+/// Fails if the files no longer descend from those that `attempt` had at `epoch`.
+pub fn check_descent(working_directory: &Path, first: u64, attempt: u64, epoch: u64) -> Result<()> {
+    let root = Store::find(working_directory, first, attempt)?.root;
+    for ([generation, from, _], _) in entries(&root, "resumed")? {
+        ensure!(
+            generation <= generation_of(attempt) || from >= epoch,
+            "a resume from iteration {from} has undone files that this export needs; resume from \
+             that one's export, or from a later job's"
+        );
+    }
+    Ok(())
+}
+
+/// Deletes the stores of a job that has finished, unless an export needs them.
+pub fn forget(working_directory: &Path, first: u64) {
+    let Ok(store) = Store::find(working_directory, first, 0) else { return };
+    if !exported_epochs(&store).is_ok_and(|it| it.is_empty()) {
+        return;
+    }
+    for (_, gate) in entries(&store.root, "gate").unwrap_or_default() {
+        _ = fs::remove_file(gate);
+    }
+    for root in store.roots().unwrap_or_default() {
+        // A rollback must not find half of it.
+        let ended = root.with_extension("ended");
+        _ = fs::rename(root, &ended).and_then(|()| fs::remove_dir_all(ended));
+    }
+}

@@ -1,0 +1,94 @@
+//! The list of all that a job has written, with which a resume compares what it finds.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use stencil_model::files::Version;
+use stencil_paths::Versions;
+
+use crate::inputs;
+use crate::store::entries;
+
+const NAMED_MAX: usize = 5;
+
+/// When a rank looked at a path: after which epoch, and whether all ranks had stopped by then.
+pub type Moment = (u64, bool);
+
+/// For each path, what ranks saw at the latest moment. Over a network those may differ, and then
+/// the rank that synced last is right.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Outputs(BTreeMap<std::ffi::OsString, (Moment, Vec<Version>)>);
+
+impl Outputs {
+    pub fn survey(paths: impl IntoIterator<Item = PathBuf>, moment: Moment) -> Self {
+        let look = |path: PathBuf| (path.clone().into(), (moment, vec![version(&path)]));
+        Self(paths.into_iter().map(look).collect())
+    }
+
+    /// Joins the lists in these folders.
+    pub fn read(folders: impl IntoIterator<Item = PathBuf>) -> Result<Self> {
+        let mut all = Self::default();
+        for folder in folders {
+            for (_, place) in entries(&folder, "outputs")? {
+                let list: Self = postcard::from_bytes(&fs::read(&place)?)
+                    .with_context(|| format!("`{}` is damaged", place.display()))?;
+                for (path, (moment, versions)) in list.0 {
+                    let known = all.0.entry(path).or_default();
+                    if moment > known.0 {
+                        *known = (moment, versions);
+                    } else if moment == known.0 {
+                        known.1.retain(|it| !versions.contains(it));
+                        known.1.extend(versions);
+                    }
+                }
+            }
+        }
+        Ok(all)
+    }
+
+    /// Drops the paths that were removed. No earlier list may remain, or they would return.
+    pub fn drop_removed(&mut self) {
+        self.0.retain(|_, it| it.1 != [Version::Absent]);
+    }
+
+    pub fn write(&self, place: &Path) -> io::Result<()> {
+        let mut file = File::create_new(place)?;
+        file.write_all(&postcard::to_stdvec(self).map_err(io::Error::other)?)?;
+        file.sync_all()
+    }
+
+    /// Fails, with their names, if any of the `chosen` paths is not as the ranks left it.
+    pub fn check(&self, chosen: impl Fn(&Path) -> bool) -> Result<()> {
+        let paths = self.0.iter().map(|(path, seen)| (Path::new(path), &seen.1));
+        let describe = |(path, seen): (&Path, &Vec<_>)| match version(path) {
+            found if seen.contains(&found) => None,
+            Version::Absent => Some(format!("`{}` is missing", path.display())),
+            _ => Some(format!("`{}` has changed", path.display())),
+        };
+        let mut faults = Vec::from_iter(paths.filter(|it| chosen(it.0)).filter_map(describe));
+        if faults.len() > NAMED_MAX {
+            let others = faults.drain(NAMED_MAX..).count();
+            faults.push(format!("and {others} more"));
+        }
+        ensure!(
+            faults.is_empty(),
+            "the files that the job had written by its export are not as it left them: {}. Put \
+             them back, with their times, and resume again",
+            faults.join(", ")
+        );
+        Ok(())
+    }
+}
+
+fn version(path: &Path) -> Version {
+    let of_link = path.read_link().and_then(|it| Versions::hash(it.as_os_str().as_bytes()));
+    of_link.unwrap_or_else(|_| match path.is_dir() {
+        true => Version::Folder,
+        false => inputs::version(&Versions::default(), path, true),
+    })
+}
