@@ -85,8 +85,10 @@ An export that is under way may be of an older checkpoint than the saved one, so
 At each save a rank lists the versions of the paths that it has changed. Those lists are merged too, and a resume compares them with the files before it undoes anything.
 They could not be a part of the images, since a rank that has ended has none. A resume without the store is refused, since it could not tell which files are later ones.
 
-One trap was that a rollback gives a name to a copy, while an export's period still holds the old file, to which a stale rank may write.
-So a rollback ends by making the earlier periods speak of the copy. The seeded test now also exports, kills the merging, and twice resumes an old export.
+A rollback can give a name to a copy, while an export's period still holds the old file, which the lost attempt has changed. The first remedy was to rewrite
+the export's notes so that they spoke of the copy. No test failed with that switched off, and it was deleted: a rank overwrites only blocks that it has kept,
+so it is enough that the export inherits those. The seeded test now also exports, kills the merging, and twice resumes an old export. It found that a
+change between a save and the next epoch, as a signal handler could make, was noted in the period that had ended.
 
 ## The costs
 

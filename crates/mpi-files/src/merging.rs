@@ -6,7 +6,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -15,8 +15,7 @@ use crate::exports;
 use crate::outputs::Outputs;
 use crate::stage::Stage;
 use crate::store::{
-    KeptFile, Original, Period, Store, entries, is_there, note_text, place_of_file, read_note,
-    shared_part, sync, unless,
+    Original, Period, Store, entries, is_there, place_of_file, read_note, shared_part, sync, unless,
 };
 
 /// A period with this entry can be undone only as a whole.
@@ -48,21 +47,10 @@ pub fn prune(working_directory: &Path, job: u64, attempt: u64) -> Result<()> {
 }
 
 /// Deletes the periods that the latest rollback has undone. Where it has replaced a file by a copy,
-/// the earlier periods then speak of the copy.
+/// an export still has the old one, and needs the blocks that were overwritten in that.
 pub fn drop_undone(store: &Store) -> Result<()> {
     let periods = store.periods(u64::MAX)?;
     periods.undone.iter().try_for_each(|&it| carry_blocks(store, it, &periods.earlier))?;
-    for &period in &periods.undone {
-        for root in roots_of(store, period)? {
-            let copies = entries(&period.folder(&root), "copy")?.into_iter();
-            for ([old, ..], copy) in copies.filter(|it| Some(it.0[1]) == periods.due[0].attempt) {
-                let folders = periods.earlier.iter().map(|it| store.gated(&it.folder(&root)));
-                for folder in folders.filter(|it| is_there(it)) {
-                    follow_copy(&Stage::open(store, &root, 0)?, &folder, old, &copy)?;
-                }
-            }
-        }
-    }
     Ok(store.delete(&periods.undone)?)
 }
 
@@ -112,32 +100,4 @@ fn carry_blocks(store: &Store, period: Period, earlier: &[Period]) -> io::Result
 fn carry(place: &Path, folder: &Path) -> io::Result<()> {
     let new = folder.join(place.file_name().unwrap_or_default());
     unless(ErrorKind::AlreadyExists, fs::hard_link(place, new))
-}
-
-/// Has a period's folder speak of `copy` wherever it spoke of the inode `old`.
-fn follow_copy(stage: &Stage, folder: &Path, old: u64, copy: &Path) -> Result<()> {
-    let inode = copy.metadata()?.ino();
-    let entries_of = |kind| entries(folder, kind);
-    for (_, place) in
-        [entries_of("block")?, entries_of("writer")?].concat().iter().filter(|it| it.0[0] == old)
-    {
-        let name = place.file_name().unwrap_or_default().to_string_lossy();
-        let new = folder.join(name.replacen(&old.to_string(), &inode.to_string(), 1));
-        unless(ErrorKind::AlreadyExists, fs::hard_link(place, new))?;
-        fs::remove_file(place)?;
-    }
-    if is_there(&place_of_file(folder, old)) {
-        unless(ErrorKind::AlreadyExists, fs::hard_link(copy, place_of_file(folder, inode)))?;
-        for (_, note) in entries_of("name")? {
-            if let Some((path, Original::File(kept))) = read_note(&note)?
-                && kept.inode == old
-            {
-                let text = note_text(&path, Original::File(KeptFile { inode, ..kept }))?;
-                stage.replace(&note, |it| symlink(text, it))?;
-            }
-        }
-        sync(folder)?;
-        fs::remove_file(place_of_file(folder, old))?;
-    }
-    Ok(sync(folder)?)
 }

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use stencil_model::files::Version;
 use stencil_paths::Versions;
+use stencil_paths::stores::is_in_folder;
 
 use crate::inputs;
 use crate::store::entries;
@@ -26,7 +27,11 @@ pub struct Outputs(BTreeMap<std::ffi::OsString, (Moment, Vec<Version>)>);
 
 impl Outputs {
     pub fn survey(paths: impl IntoIterator<Item = PathBuf>, moment: Moment) -> Self {
-        let look = |path: PathBuf| (path.clone().into(), (moment, vec![version(&path)]));
+        let look = |path: PathBuf| {
+            // If its folder has become a link, then it leads to a file that has another path.
+            let found = if is_in_folder(&path) { version(&path) } else { Version::Absent };
+            (path.into(), (moment, vec![found]))
+        };
         Self(paths.into_iter().map(look).collect())
     }
 

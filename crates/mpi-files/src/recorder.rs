@@ -113,7 +113,7 @@ impl Recorder {
             outputs.write(&folder.join(format!("outputs-{}", self.rank)))?;
             sync(&folder)?;
         }
-        (self.epoch, self.saved_period) = (None, epoch + 1);
+        (self.epoch, self.is_current, self.saved_period) = (None, false, epoch + 1);
         self.store.begin_period(self.saved_period)?;
         Ok(())
     }

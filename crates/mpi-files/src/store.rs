@@ -195,7 +195,11 @@ impl Store {
 
     /// Notes a `value` for an absolute path at `place`, unless there is a note already.
     pub fn note(&self, place: &Path, path: &Path, value: impl Serialize) -> Result<()> {
-        Ok(self.link(&note_text(path, value)?, place)?)
+        let bytes = postcard::to_stdvec(&value)?;
+        let mut text =
+            OsString::from(String::from_iter(bytes.iter().map(|it| format!("{it:02x}"))));
+        text.push(path);
+        Ok(self.link(text.as_ref(), place)?)
     }
 
     /// Notes that this process is about to write to a kept file.
@@ -227,13 +231,6 @@ pub fn shared_part(link: &Path) -> Result<PathBuf> {
         part.ancestors().nth(2).unwrap_or(&part).display()
     );
     Ok(part)
-}
-
-pub fn note_text(path: &Path, value: impl Serialize) -> Result<PathBuf> {
-    let bytes = postcard::to_stdvec(&value)?;
-    let mut text = OsString::from(String::from_iter(bytes.iter().map(|it| format!("{it:02x}"))));
-    text.push(path);
-    Ok(text.into())
 }
 
 pub fn read_note<T: DeserializeOwned>(place: &Path) -> Result<Option<(PathBuf, T)>> {

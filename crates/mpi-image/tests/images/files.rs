@@ -168,7 +168,8 @@ impl FaultyRun {
 
     fn export_or_resume(&mut self) {
         let generation = self.job.attempt >> 32;
-        if self.saved.0 > 0 && self.random.random_bool(0.25) {
+        // The reference has no tree from between the last epoch and the ranks' exits.
+        if (1..EPOCHS).contains(&self.saved.0) && self.random.random_bool(0.25) {
             let (series, epoch) = (2 * generation + self.epoch % 2, self.saved.0);
             self.job.ask(&format!("export {} {series} {epoch}", self.job.id)).unwrap();
             self.exports.insert(series, self.saved.clone());
