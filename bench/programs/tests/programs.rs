@@ -36,6 +36,7 @@ fn features(call: &Call) -> Vec<&'static str> {
             Layout::Array { .. } => vec!["array"],
             Layout::Tiled(_) => vec!["tiled"],
             Layout::Messages => vec!["messages"],
+            Layout::Meshed(_) => vec!["meshed"],
         },
         _ => Vec::new(),
     }

@@ -78,6 +78,11 @@ pub trait Backend: Send {
         Ok(TilingBasis::Resources(Resources { workers: 1, cores: 5, round_trip_us: 0 }))
     }
 
+    /// How many parts an earlier driver gave the mesh whose table of numbers has this name.
+    fn mesh_parts(&self, _numbers: &str) -> Option<u32> {
+        None
+    }
+
     /// Sets the hook that ends waits early.
     fn set_interrupt(&mut self, _interrupt: Interrupt) {}
 

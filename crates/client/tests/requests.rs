@@ -164,6 +164,7 @@ async fn lead(is_silent: bool, mut connection: Connection) -> Result<(), stencil
         past: Default::default(),
         builtins: None,
         auto_tiles: None,
+        mesh_parts: Vec::new(),
         timeouts: Default::default(),
         logged: Default::default(),
     };

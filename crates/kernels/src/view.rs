@@ -1,6 +1,8 @@
 //! A stored field seen as an N-dimensional array.
 
-use stencil_model::{Buffer, Distribution, Dtype, FieldId, KernelError, Layout, Task, Tiled};
+use stencil_model::{
+    Buffer, Distribution, Dtype, FieldId, KernelError, Layout, Meshed, Task, Tiled,
+};
 
 use crate::signature::{AXES_MAX, Argument};
 
@@ -28,15 +30,21 @@ impl View {
         Self { dtype, axes: 1, shape, margin, origin, split: 0 }
     }
 
-    /// The view of `field`, which is stored in `bytes` bytes in the task's partition.
-    pub fn of(task: &Task<'_>, field: FieldId, bytes: usize) -> Result<Self, KernelError> {
+    /// The view of `field`, which is stored in `bytes` bytes in the task's partition. A mesh has
+    /// no margins: if the kernel is shown the field `padded`, the rows of its halo follow its own.
+    pub fn of(
+        task: &Task<'_>,
+        field: FieldId,
+        bytes: usize,
+        padded: bool,
+    ) -> Result<Self, KernelError> {
         let declared = task.schema.field(field);
         let (dtype, shape) = match &declared.layout {
             Layout::List(dtype) => return Ok(Self::flat(*dtype, bytes)),
             Layout::Messages => return Ok(Self::flat(Dtype::U8, bytes)),
-            Layout::Array { dtype, shape } | Layout::Tiled(Tiled { dtype, shape, .. }) => {
-                (*dtype, shape)
-            }
+            Layout::Array { dtype, shape }
+            | Layout::Tiled(Tiled { dtype, shape, .. })
+            | Layout::Meshed(Meshed { dtype, shape, .. }) => (*dtype, shape),
         };
         if shape.len() > AXES_MAX {
             return Err(format!("`{}` has more than {AXES_MAX} axes", declared.name).into());
@@ -54,6 +62,10 @@ impl View {
             for axis in tiled.split() {
                 (view.margin[axis], view.split) = (tile.width, view.split | 1 << axis);
             }
+        } else if let Layout::Meshed(_) = declared.layout {
+            let off_mesh = || format!("this partition is not on the mesh of `{}`", declared.name);
+            let piece = task.schema.mesh_piece(field, task.partition).ok_or_else(off_mesh)?;
+            view.shape[0] = piece.rows(padded);
         }
         Ok(view)
     }
@@ -62,7 +74,7 @@ impl View {
     pub fn of_halo(task: &Task<'_>, index: usize, dtype: Dtype, bytes: usize) -> Self {
         let field = task.launch.halos[index].field;
         let is_array = matches!(task.schema.field(field).layout, Layout::Array { .. });
-        let whole = is_array.then(|| Self::of(task, field, bytes).ok()).flatten();
+        let whole = is_array.then(|| Self::of(task, field, bytes, false).ok()).flatten();
         whole.unwrap_or_else(|| Self::flat(dtype, bytes))
     }
 
@@ -94,8 +106,11 @@ impl View {
         like: FieldId,
         distribution: Distribution,
     ) -> Result<(Self, Buffer), KernelError> {
-        let view =
-            Self { dtype: Dtype::F64, margin: PerAxis::default(), ..Self::of(task, like, 0)? };
+        let view = Self {
+            dtype: Dtype::F64,
+            margin: PerAxis::default(),
+            ..Self::of(task, like, 0, false)?
+        };
         let (Some(tiled), Some(tile)) = (task.schema.tiled(like), task.tile(like)) else {
             return Err("noise takes its shape from a tiled field".into());
         };

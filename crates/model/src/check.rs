@@ -108,6 +108,15 @@ impl Structure {
             if let Layout::Tiled(Tiled { grid, .. }) = schema.field(channel.field).layout {
                 let foreign = || ModelError::ForeignGrid { kernel: kernel(), field: field() };
                 require(grid == channel.topology, foreign)?;
+            } else if let Some((meshed, _)) = schema.meshed(channel.field) {
+                let has_lists = matches!(schema.topology(channel.topology), Topology::Indexed(_));
+                require(has_lists && !meshed.is_table, || {
+                    ModelError::Malformed(
+                        "only lists of indices exchange a mesh's fields, and never its tables",
+                    )
+                })?;
+            }
+            if schema.fills_margins(*channel) {
                 let listed = launch.reads.iter().chain(&launch.writes).any(|&f| f == channel.field);
                 require(listed, || ModelError::HaloWithoutField {
                     kernel: kernel(),
@@ -118,7 +127,8 @@ impl Structure {
         for &id in &launch.padded {
             let is_listed = launch.reads.contains(&id) || launch.writes.contains(&id);
             let has_halos = launch.halos.iter().any(|channel| channel.field == id);
-            require(is_listed && !has_halos && schema.tiled(id).is_some(), || {
+            let has_margins = schema.tiled(id).is_some() || schema.meshed(id).is_some();
+            require(is_listed && !has_halos && has_margins, || {
                 ModelError::Malformed(
                     "a padded field must be tiled, read or written, and without halos",
                 )
@@ -166,6 +176,11 @@ impl Structure {
     /// A job's topologies are all automatic grids with the same tile counts, or none of them is.
     /// Those that gather output do not count.
     fn check_topology(&self, topology: &Topology) -> Checked {
+        if let Topology::Indexed(lists) = topology {
+            return require(lists.is_sound(), || {
+                ModelError::Malformed("lists of indices disagree, or name cells that do not exist")
+            });
+        }
         let mut auto_tiles = None;
         if let Topology::Grid(grid) = topology {
             auto_tiles = grid.auto.then_some(&grid.tiles[..]);
@@ -249,6 +264,10 @@ impl Structure {
             Layout::Array { dtype, shape } | Layout::Tiled(Tiled { dtype, shape, .. }) => {
                 (dtype, shape.clone())
             }
+            Layout::Meshed(meshed) => {
+                declared("topology", meshed.lists.0, schema.topologies.len())?;
+                (&meshed.dtype, check_meshed(meshed, schema).map_err(bad)?)
+            }
         };
         if let Layout::Tiled(tiled) = layout {
             declared("topology", tiled.grid.0, schema.topologies.len())?;
@@ -280,7 +299,8 @@ impl Structure {
         }
         for edge in edit.remove_edges.iter().chain(&edit.add_edges) {
             declared("topology", edge.topology.0, self.schema().topologies.len())?;
-            let on_graph = !matches!(self.schema().topology(edge.topology), Topology::Grid(_));
+            let topology = self.schema().topology(edge.topology);
+            let on_graph = matches!(topology, Topology::Graph | Topology::Gather);
             require(on_graph, || ModelError::EdgeOnGrid)?;
         }
         edit.add_edges.iter().flat_map(|edge| [edge.from, edge.to]).try_for_each(|end| {
@@ -338,6 +358,29 @@ fn check_tiled(tiled: &Tiled, grid: &Grid) -> Result<(), &'static str> {
         ),
     ];
     rules.into_iter().try_for_each(|(holds, why)| holds.then_some(()).ok_or(why))
+}
+
+/// Checks the schema's next field, and returns the largest shape in which a partition stores it.
+fn check_meshed(meshed: &Meshed, schema: &Schema) -> Result<Vec<u64>, &'static str> {
+    let Topology::Indexed(lists) = schema.topology(meshed.lists) else {
+        return Err("only lists of indices can divide a mesh");
+    };
+    let rows = lists.parts().iter().map(|part| u64::from(part.cells)).sum();
+    if rows == 0 || meshed.shape.first() != Some(&rows) {
+        return Err("its first axis must be its mesh's, and not empty");
+    }
+    let numbers = match schema.fields.get(meshed.numbers.index()) {
+        Some(_) => schema.meshed(meshed.numbers).map(|(numbers, _)| numbers),
+        None => Some(meshed).filter(|it| it.numbers.index() == schema.fields.len()),
+    };
+    let fits = |it: &Meshed| {
+        it.is_table && (it.lists, it.dtype, it.shape.len()) == (meshed.lists, Dtype::I32, 1)
+    };
+    if !numbers.is_some_and(fits) {
+        return Err("it needs a table of the numbers of its rows");
+    }
+    let most = lists.parts().iter().map(Meshed::stored_rows).max().unwrap_or(0);
+    Ok([&[most as u64], &meshed.shape[1..]].concat())
 }
 
 fn check_grid(grid: &Grid) -> Checked {

@@ -19,6 +19,7 @@ pub fn cut(
     let topology = schema.topology(channel.topology);
     let layout = &schema.field(channel.field).layout;
     let tile = schema.tile(channel.field, partition);
+    let piece = schema.mesh_piece(channel.field, partition);
     for (link, halo) in links.iter().zip(&mut *halos) {
         (halo.side, halo.from) = (topology.opposite(partition, link.side), partition);
         halo.data.clear();
@@ -30,6 +31,9 @@ pub fn cut(
             }
             (Some(tile), Topology::Grid(grid)) => {
                 tile.read_strip(grid, link.side, stored, &mut halo.data);
+            }
+            (None, Topology::Indexed(lists)) if let Some(piece) = piece => {
+                piece.gather(lists.sent(partition, link.neighbour), stored, &mut halo.data);
             }
             _ => halo.data.append(stored),
         }
@@ -45,7 +49,8 @@ pub fn cut(
 }
 
 /// Fills the margins of a tiled field from `halos`, which are in key order, with zeros on sides
-/// that have no neighbour. See [`Grid::corners`](crate::Grid::corners) for those. Does nothing to a field of another layout.
+/// that have no neighbour. See [`Grid::corners`](crate::Grid::corners) for those. A field on a
+/// mesh gets the rows of its halo in the same way. Does nothing to a field of another layout.
 pub fn fill_margins(
     schema: &Schema,
     channel: Channel,
@@ -53,6 +58,11 @@ pub fn fill_margins(
     stored: &mut [u8],
     halos: &[Halo],
 ) {
+    if let Some(piece) = schema.mesh_piece(channel.field, partition)
+        && schema.fills_margins(channel)
+    {
+        return piece.scatter(halos, stored);
+    }
     let Topology::Grid(grid) = schema.topology(channel.topology) else { return };
     let Some(tile) = schema.tile(channel.field, partition) else { return };
     let (halos, turned) =
@@ -64,6 +74,15 @@ pub fn fill_margins(
     }
     if let Some(image) = Image::new(schema, channel.field, partition) {
         turned.iter().for_each(|halo| image.write(halo.from, &halo.data, stored));
+    }
+}
+
+/// Readies a field of a grid or a mesh for a task that is shown its margins with no exchange.
+pub fn blank_margins(schema: &Schema, field: FieldId, partition: PartitionId, stored: &mut [u8]) {
+    if let Some(tile) = schema.tile(field, partition) {
+        tile.blank_margins(stored);
+    } else if let Some(piece) = schema.mesh_piece(field, partition) {
+        piece.blank_halo(stored);
     }
 }
 

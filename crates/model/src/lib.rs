@@ -17,10 +17,12 @@ mod fold;
 mod grid;
 pub mod halo;
 mod ids;
+mod indexed;
 mod kernel;
 mod land;
 mod limits;
 mod link;
+mod meshed;
 pub mod messages;
 mod non_finite;
 mod part;
@@ -48,12 +50,14 @@ pub use flooding::run_and_flood;
 pub use grid::{Fold, Grid, Side};
 pub use halo::StoredLand;
 pub use ids::*;
+pub use indexed::{IndexLists, ListedNeighbour, ListedPart};
 pub use kernel::{
     CHECKSUM_KERNEL, Debugging, Kernel, KernelLoader, Registry, ResidentKernel, Task,
 };
 pub use land::Land;
 pub use limits::Limit;
 pub use link::{Halo, Link};
+pub use meshed::{MeshPiece, Meshed};
 pub use part::{Part, RectangleChecks, depends_on_tiles};
 pub use random::{Distribution, RandomStream};
 pub use reach::Reach;

@@ -55,7 +55,7 @@ impl Limit {
 
 impl Structure {
     /// Checks that the job stays within its limits if it makes all these changes. It takes time in
-    /// proportion to the topologies and subsets, whatever the number of partitions.
+    /// proportion to the topologies and subsets, and to the partitions that have lists of indices.
     pub fn check_growth(&self, changes: &[&Change]) -> Result<(), ModelError> {
         let (mut partitions, mut graph_links) = (self.partitions().len(), self.graph_link_count());
         let (mut new_topologies, mut new_members, mut grows) = (Vec::new(), 0, false);
@@ -84,6 +84,9 @@ impl Structure {
                 Limit::TILES.check(grid.count())?;
                 links += partitions.min(grid.count()) * neighbours_max(grid);
                 neighbours = neighbours.max(neighbours_max(grid));
+            } else if let Topology::Indexed(lists) = topology {
+                links += lists.link_count();
+                neighbours = neighbours.max(lists.link_count() / partitions.max(1));
             }
         }
         Limit::LINKS.check(links)?;

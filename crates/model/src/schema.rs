@@ -1,12 +1,14 @@
-//! What a job has declared. None of it grows with the number of partitions.
+//! What a job has declared. Only its lists of indices grow with the number of partitions.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Buffer, Dtype, FieldId, Grid, KernelId, PartitionId, Rectangle, Side, Tile, Tiled, TopologyId,
+    Buffer, Dtype, FieldId, Grid, IndexLists, KernelId, Meshed, PartitionId, Rectangle, Side, Tile,
+    Tiled, TopologyId,
 };
 
 /// What a field holds in each partition, which decides what its halos are.
@@ -25,6 +27,8 @@ pub enum Layout {
     Tiled(Tiled),
     /// A mailbox (see [`crate::messages`]), empty at first. A halo is what is addressed to the reader.
     Messages,
+    /// A [piece](crate::MeshPiece) of one global array, zero at first. A halo is the rows in a list.
+    Meshed(Meshed),
 }
 
 impl Layout {
@@ -33,6 +37,7 @@ impl Layout {
         match *self {
             Self::List(dtype) | Self::Array { dtype, .. } => Some(dtype),
             Self::Tiled(ref tiled) => Some(tiled.dtype),
+            Self::Meshed(ref meshed) => Some(meshed.dtype),
             Self::Messages => None,
         }
     }
@@ -79,6 +84,8 @@ pub enum Topology {
     /// A graph that only gathers output. It carries data so seldom that placement ignores it. Its edges
     /// follow from the partitions, so exports leave them out.
     Gather,
+    /// Partitions read the cells that these lists name.
+    Indexed(Arc<IndexLists>),
 }
 
 impl Topology {
@@ -86,7 +93,7 @@ impl Topology {
     pub fn opposite(&self, partition: PartitionId, side: Side) -> Side {
         match self {
             Self::Grid(grid) => grid.opposite(partition, side),
-            Self::Graph | Self::Gather => side,
+            Self::Graph | Self::Gather | Self::Indexed(_) => side,
         }
     }
 }
@@ -266,13 +273,17 @@ impl Schema {
                 Some(shape.iter().product::<u64>() as usize * dtype.bytes())
             }
             Layout::Tiled(_) => Some(self.tile(field, partition).map_or(0, |t| t.stored_bytes())),
+            Layout::Meshed(_) => {
+                Some(self.mesh_piece(field, partition).map_or(0, |it| it.stored_bytes()))
+            }
         }
     }
 
     /// The size of `field` in `partition` as uploaded and fetched, unless kernels may change it.
     pub fn piece_bytes(&self, field: FieldId, partition: PartitionId) -> Option<usize> {
         let interior = self.tile(field, partition).map(|tile| tile.interior_bytes());
-        interior.or_else(|| self.stored_bytes(field, partition))
+        let rows = || self.mesh_piece(field, partition).map(|piece| piece.state_bytes());
+        interior.or_else(rows).or_else(|| self.stored_bytes(field, partition))
     }
 
     /// What `field` holds in `partition` before anything writes it.
@@ -282,7 +293,9 @@ impl Schema {
 
     /// A stored field as the driver fetches it: without margins, and with zeros for land.
     pub fn piece(&self, field: FieldId, partition: PartitionId, stored: &[u8]) -> Bytes {
-        let Some(tile) = self.tile(field, partition) else { return Bytes::copy_from_slice(stored) };
+        let Some(tile) = self.tile(field, partition) else {
+            return Bytes::copy_from_slice(self.without_halo(field, partition, stored));
+        };
         Bytes::from_owner(self.interior(field, &tile, stored))
     }
 

@@ -145,6 +145,7 @@ impl Structure {
     ) -> Vec<Link> {
         match self.schema.topology(topology) {
             Topology::Grid(grid) => grid.links(partition, exists),
+            Topology::Indexed(lists) => lists.links(partition, exists),
             Topology::Graph | Topology::Gather => {
                 let key = |neighbour| (partition, topology, PartitionId(neighbour));
                 let Some(page) = self.graph_links.get(&(partition.0 / PAGE_IDS)) else {
@@ -211,7 +212,7 @@ impl Structure {
 
     fn remove(&mut self, partition: PartitionId) {
         for topology in self.topologies() {
-            if matches!(self.schema.topology(topology), Topology::Grid(_)) {
+            if matches!(self.schema.topology(topology), Topology::Grid(_) | Topology::Indexed(_)) {
                 continue;
             }
             for Link { neighbour, .. } in self.links(partition, topology) {

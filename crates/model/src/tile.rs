@@ -12,7 +12,7 @@ pub(crate) type PerAxis<T> = [T; Grid::AXES_MAX];
 pub(crate) type Region = PerAxis<Range<usize>>;
 
 /// Fills margins that hold no data. In floats it makes NaN, so that a kernel which reads them shows it.
-const BLANK: u8 = u8::MAX;
+pub(crate) const BLANK: u8 = u8::MAX;
 
 /// Some cells of a grid, by their global indices.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

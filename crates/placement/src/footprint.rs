@@ -24,6 +24,12 @@ impl Footprint {
                 let last = PartitionId(grid.count().saturating_sub(1) as u32);
                 let smallest = bytes_in(PartitionId(0)).min(bytes_in(last));
                 return smallest.saturating_mul(partitions.min(grid.count()));
+            } else if let Some((meshed, _)) = schema.meshed(id) {
+                return meshed
+                    .shape
+                    .iter()
+                    .copied()
+                    .fold(meshed.dtype.bytes() as u64, u64::saturating_mul);
             }
             bytes_in(PartitionId(0)).saturating_mul(partitions)
         };

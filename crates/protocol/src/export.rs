@@ -182,7 +182,8 @@ pub struct FieldDescription {
     /// The [order](stencil_model::AxisLabel::order) of the coordinates along each, if the job said.
     #[serde(default)]
     pub orders: Vec<String>,
-    /// If it is tiled, the number of tiles along each axis of its grid.
+    /// If it is tiled, the number of tiles along each axis of its grid. On a mesh, the number of rows
+    /// in each part.
     pub tiles: Vec<u32>,
     /// If it is tiled, the depth of its halos.
     pub halo: u32,
@@ -244,6 +245,12 @@ pub enum LayoutDescription {
     Array,
     List,
     Messages,
+    /// The rows of a mesh, part after part. `numbers` is the place, among the export's fields, of the
+    /// one with the global number of each row.
+    Meshed {
+        numbers: u32,
+        owners_digest: u64,
+    },
 }
 
 /// An exported restart point.
@@ -336,10 +343,17 @@ impl FieldDescription {
             Layout::Array { dtype, shape } => (LayoutDescription::Array, *dtype, shape.clone()),
             Layout::List(dtype) => (LayoutDescription::List, *dtype, Vec::new()),
             Layout::Messages => (LayoutDescription::Messages, Dtype::U8, Vec::new()),
+            Layout::Meshed(it) => {
+                let (numbers, owners_digest) = (it.numbers.0, it.owners_digest);
+                (LayoutDescription::Meshed { numbers, owners_digest }, it.dtype, it.shape.clone())
+            }
         };
         let (tiles, halo, axes) = match &field.layout {
             Layout::Tiled(tiled) if let Topology::Grid(grid) = schema.topology(tiled.grid) => {
                 (grid.tiles.clone(), tiled.halo, AxisDescription::of(tiled, grid))
+            }
+            Layout::Meshed(it) if let Topology::Indexed(lists) = schema.topology(it.lists) => {
+                (lists.parts().iter().map(|part| part.cells).collect(), 0, Vec::new())
             }
             _ => Default::default(),
         };
@@ -368,7 +382,25 @@ impl FieldDescription {
     pub fn split_axes(&self) -> Vec<AxisDescription> {
         let leading =
             self.tiles.iter().map(|&tiles| AxisDescription { tiles, ..Default::default() });
-        if self.axes.is_empty() { leading.collect() } else { self.axes.clone() }
+        if self.axes.is_empty() && !self.is_meshed() {
+            leading.collect()
+        } else {
+            self.axes.clone()
+        }
+    }
+
+    /// Whether each partition has the same piece of it as of `other`, if their shapes are the same.
+    pub fn is_split_like(&self, other: &Self) -> bool {
+        let owners = |it: &Self| match it.layout {
+            LayoutDescription::Meshed { owners_digest, .. } => Some(owners_digest),
+            _ => None,
+        };
+        self.tiles == other.tiles && owners(self) == owners(other)
+    }
+
+    /// Whether it is on a mesh.
+    pub fn is_meshed(&self) -> bool {
+        matches!(self.layout, LayoutDescription::Meshed { .. })
     }
 
     /// The size of one item.

@@ -71,4 +71,9 @@ impl TileCellsMax {
     pub const COMPILED: Self = Self(4096.0);
     /// For Python kernels, whose tasks cost 25 µs, and more for each call of NumPy.
     pub const PYTHON: Self = Self(65536.0);
+
+    /// One of those two.
+    pub fn of(is_compiled: bool) -> Self {
+        if is_compiled { Self::COMPILED } else { Self::PYTHON }
+    }
 }

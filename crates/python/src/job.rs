@@ -237,9 +237,12 @@ impl Job {
         sea: f64,
         is_compiled: bool,
     ) -> PyResult<Vec<u32>> {
-        let cells_max =
-            if is_compiled { client::TileCellsMax::COMPILED } else { client::TileCellsMax::PYTHON };
+        let cells_max = client::TileCellsMax::of(is_compiled);
         Ok(self.call(|job| job.auto_tiles(&shape, width, sea, cells_max))?.tiles)
+    }
+
+    fn auto_parts(&self, faces: u64, numbers: &str, is_compiled: bool) -> PyResult<u32> {
+        self.call(|job| job.auto_parts(faces, numbers, client::TileCellsMax::of(is_compiled)))
     }
 
     fn grid(
@@ -298,6 +301,21 @@ impl Job {
         self.call(|job| job.topology(stencil_model::Topology::Gather)).map(Topology)
     }
 
+    /// Takes how many cells each partition owns, and each sender, reader and list of `u32` indices.
+    fn index_lists(
+        &self,
+        cells: Vec<u32>,
+        lists: Vec<(u32, u32, Bound<'_, PyBytes>)>,
+    ) -> PyResult<Topology> {
+        let lists = lists.iter().map(|(sender, reader, indices)| {
+            let indices = indices.as_bytes().as_chunks().0.iter().map(|&it| u32::from_ne_bytes(it));
+            (PartitionId(*sender), PartitionId(*reader), indices.collect())
+        });
+        let lists = stencil_model::IndexLists::new(&cells, lists);
+        let lists = lists.ok_or_else(|| BadInput::new_err("a list names an unknown partition"))?;
+        self.call(|job| job.topology(stencil_model::Topology::Indexed(lists.into()))).map(Topology)
+    }
+
     fn edges(&self, graph: Topology) -> PyResult<Vec<(u32, u32)>> {
         let driver = self.driver()?;
         let edges = driver.job.structure().edges().filter(|edge| edge.topology == graph.0.id());
@@ -347,6 +365,25 @@ impl Job {
         let (dtype, grid) = (dtype(items)?, grid.0.id());
         let tiled = Tiled { dtype, grid, shape, axes, halo, has_ghosts, orientation };
         self.field(named, Layout::Tiled(tiled))
+    }
+
+    /// A field with no `numbers` is that table itself.
+    fn meshed(
+        &self,
+        named: Named,
+        items: &str,
+        mesh: (Topology, Option<Field>, u64),
+        shape: Vec<u64>,
+        is_table: bool,
+    ) -> PyResult<Field> {
+        let next =
+            stencil_model::FieldId(self.driver()?.job.structure().schema().fields.len() as u32);
+        let (lists, numbers, owners_digest) = mesh;
+        let (lists, numbers) = (lists.0.id(), numbers.map_or(next, |it| it.0.id()));
+        let dtype = dtype(items)?;
+        let meshed =
+            stencil_model::Meshed { dtype, lists, shape, numbers, owners_digest, is_table };
+        self.field(named, Layout::Meshed(meshed))
     }
 
     fn label(&self, field: Field, labels: Vec<(String, String)>) -> PyResult<()> {

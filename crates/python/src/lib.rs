@@ -12,6 +12,7 @@ mod host;
 mod job;
 mod launch;
 mod memory;
+mod partition;
 mod platform;
 mod process;
 mod written_pages;
@@ -42,6 +43,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(zarr::zarr_group, module)?)?;
     module.add_function(wrap_pyfunction!(export::choose_export, module)?)?;
     module.add_function(wrap_pyfunction!(export::check_export, module)?)?;
+    module.add_function(wrap_pyfunction!(partition::partition_graph, module)?)?;
     module.add_function(wrap_pyfunction!(platform::pack_library, module)?)?;
     module.add_function(wrap_pyfunction!(platform::library_facts, module)?)?;
     module.add_function(wrap_pyfunction!(platform::instruction_levels, module)?)?;

@@ -120,7 +120,7 @@ fn run_task(
     }
     for field in launch.blanked() {
         let stored: &mut Buffer = Arc::make_mut(&mut fields[field.index()]);
-        schema.tile(field, partition).inspect(|tile| tile.blank_margins(stored));
+        halo::blank_margins(schema, field, partition, stored);
     }
     let take = |field: &FieldId| Arc::unwrap_or_clone(std::mem::take(&mut fields[field.index()]));
     let mut writes: Vec<Buffer> = launch.writes.iter().map(take).collect();

@@ -5,13 +5,14 @@
 //! the pieces are staged in files of their own, and the chunks are assembled from those.
 //!
 //! A tiled field keeps its global shape. An array gains a leading axis of partitions. The lists of
-//! all partitions are joined end to end, and a second array has their lengths.
+//! all partitions are joined end to end, and a second array has their lengths. So are the rows of a
+//! mesh, whose table of numbers says which row each is.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use stencil_model::PartitionId;
+use stencil_model::{Buffer, PartitionId};
 use stencil_protocol::export::{AxisDescription, Description, FieldDescription, LayoutDescription};
 use stencil_zarr::{self as zarr, Region};
 
@@ -57,12 +58,21 @@ impl<'a> Array<'a> {
         let product = |lengths: &mut dyn Iterator<Item = u64>| lengths.fold(1, u64::saturating_mul);
         let splits = |(axis, &len): (&AxisDescription, &u64)| axis.cells(len) >= axis.tiles.into();
         let axes = field.split_axes();
-        (field.layout == LayoutDescription::Tiled) != field.tiles.is_empty()
-            && axes.len() <= field.shape.len()
-            && axes.iter().zip(&field.shape).all(splits)
-            && axes.iter().map(|axis| axis.tiles).filter(|&tiles| tiles > 0).eq(field.tiles.clone())
-            && product(&mut field.tiles.iter().map(|&tiles| tiles.into())) <= PIECES_MAX
-            && product(&mut field.shape.iter().map(|&len| len.max(1))) <= ITEMS_MAX
+        let mut tiles = field.tiles.iter().map(|&tiles| u64::from(tiles));
+        let is_divided = if field.is_meshed() {
+            field.shape.first().is_some_and(|&rows| rows > 0 && rows == tiles.sum::<u64>())
+        } else {
+            (field.layout == LayoutDescription::Tiled) != field.tiles.is_empty()
+                && axes.len() <= field.shape.len()
+                && axes.iter().zip(&field.shape).all(splits)
+                && axes
+                    .iter()
+                    .map(|axis| axis.tiles)
+                    .filter(|&tiles| tiles > 0)
+                    .eq(field.tiles.clone())
+                && product(&mut tiles) <= PIECES_MAX
+        };
+        is_divided && product(&mut field.shape.iter().map(|&len| len.max(1))) <= ITEMS_MAX
     }
 
     pub fn is_list(field: &FieldDescription) -> bool {
@@ -75,7 +85,8 @@ impl<'a> Array<'a> {
             axis.cells(len) != len || len % u64::from(axis.tiles.max(1)) != 0
         };
         let axes = field.split_axes();
-        field.is_stored && (Self::is_list(field) || axes.iter().zip(&field.shape).any(is_uneven))
+        let is_joined = Self::is_list(field) || field.is_meshed();
+        field.is_stored && (is_joined || axes.iter().zip(&field.shape).any(is_uneven))
     }
 
     pub fn staging_folder(&self) -> PathBuf {
@@ -123,13 +134,16 @@ impl<'a> Array<'a> {
                 let split = axes().map(chunk).collect();
                 (axes().map(bounds).collect(), shape.clone(), split)
             }
+            LayoutDescription::Meshed { .. } => {
+                let bounds = joined(self.field.tiles.iter().map(|&rows| rows.into()));
+                (vec![bounds], shape.clone(), vec![self.chunk_rows()])
+            }
             LayoutDescription::Array => {
                 let count = self.partitions.len() as u64;
                 (vec![(0..=count).collect()], [&[count], &shape[..]].concat(), vec![1])
             }
             LayoutDescription::List | LayoutDescription::Messages => {
-                let mut bounds = vec![0];
-                counts.iter().for_each(|count| bounds.push(bounds[bounds.len() - 1] + count));
+                let bounds = joined(counts.iter().copied());
                 let total = bounds[counts.len()];
                 (vec![bounds], vec![total], vec![total.clamp(1, LIST_CHUNK_ITEMS)])
             }
@@ -145,6 +159,11 @@ impl<'a> Array<'a> {
         let shared = self.axes().map(|(axis, _)| axis.is_staggered && self.field.has_all_faces);
         let shared = shared.map(u64::from).chain(std::iter::repeat(0));
         Ok(Geometry { pieces: Blocks::new(pieces.into_iter().zip(shared)), zarr })
+    }
+
+    /// How many rows of a mesh make a chunk: as many as a part has on average.
+    pub fn chunk_rows(&self) -> u64 {
+        self.field.shape[0].div_ceil(self.field.tiles.len() as u64)
     }
 
     /// Writes a partition's piece, which comes with its margins.
@@ -165,6 +184,10 @@ impl<'a> Array<'a> {
         } else if Self::is_list(self.field) {
             let all = Region::new_with_shape(vec![stored.len / item_bytes as u64]);
             (all.clone(), all)
+        } else if self.field.is_meshed() {
+            // The rows of its halo follow its own, and are left unread.
+            stored.len = stored.len.min(self.bytes_in(&region) as u64);
+            (region.clone(), region)
         } else {
             (region.clone(), region)
         };
@@ -272,6 +295,14 @@ impl<'a> Array<'a> {
         Ok(())
     }
 
+    /// The items of `region`.
+    pub fn read_region(&self, geometry: &Geometry, region: &Region) -> Result<Buffer> {
+        let mut items = Buffer::zeroed(self.bytes_in(region));
+        let margins = vec![0; region.dimensionality()];
+        let padded = Padded::new(region.to_ranges().into_iter(), &margins);
+        self.read(geometry, region, &mut items, &padded).map(|()| items)
+    }
+
     /// The items that a partition had, if it was in the exported job.
     pub fn region_of(&self, geometry: &Geometry, partition: PartitionId) -> Option<Region> {
         Some(geometry.pieces.region(&self.piece_of(geometry, partition)?))
@@ -345,6 +376,13 @@ impl<'a> Padded<'a> {
     fn shifted(&self, region: &Region) -> Region {
         region.offset(self.margins).expect("it has a margin for each axis")
     }
+}
+
+/// Where each of some runs begins if they are joined end to end, and then where the last one ends.
+fn joined(lengths: impl Iterator<Item = u64>) -> Vec<u64> {
+    let mut bounds = vec![0];
+    lengths.for_each(|length| bounds.push(bounds[bounds.len() - 1] + length));
+    bounds
 }
 
 fn flat() -> zarr::Description {

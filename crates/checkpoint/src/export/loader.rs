@@ -4,17 +4,18 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use stencil_model::{Buffer, Kernel, KernelError, Registry, Task};
+use stencil_model::{Kernel, KernelError, Registry, Task};
 use stencil_protocol::export::{Description, LOAD_KERNEL};
 use stencil_zarr::Region;
 
 use super::arrays::{Array, Geometry, Padded};
 use super::files::DESCRIPTION;
 use super::folders::{read_description, read_from};
+use super::meshed::{Places, numbers_of};
 use super::{Result, damaged};
 
 /// Fills each field that it writes from the array of the same name in an export. One that the
-/// exported job never wrote is cleared.
+/// exported job never wrote is cleared. For a field on a mesh, the launch reads its table of numbers.
 ///
 /// It opens the export only when a task runs. Workers load every kernel again after each rollback,
 /// and by then the user may have removed the export.
@@ -27,6 +28,8 @@ struct Opened {
     description: Description,
     /// By the field's place in the description.
     geometries: Vec<OnceLock<Geometry>>,
+    /// Likewise, for the fields that number the rows of a mesh.
+    places: Vec<OnceLock<Places>>,
 }
 
 impl Loader {
@@ -45,11 +48,12 @@ impl Loader {
         }
         let description = read_description(&folder.join(DESCRIPTION))?;
         let geometries = description.fields.iter().map(|_| OnceLock::new()).collect();
-        Ok(opened.insert(Arc::new(Opened { description, geometries })).clone())
+        let places = description.fields.iter().map(|_| OnceLock::new()).collect();
+        Ok(opened.insert(Arc::new(Opened { description, geometries, places })).clone())
     }
 
     fn load(&self, folder: &Path, task: &mut Task<'_>) -> Result<()> {
-        let Opened { description, geometries } = &*self.open(folder)?;
+        let Opened { description, geometries, places } = &*self.open(folder)?;
         for (&field, buffer) in task.launch.writes.iter().zip(&mut *task.writes) {
             let name = &task.schema.field(field).name;
             let index = description.fields.iter().position(|field| field.name == *name);
@@ -59,10 +63,7 @@ impl Loader {
                 *buffer = task.schema.initial(field, task.partition);
                 continue;
             }
-            let geometry = match geometries[index].get() {
-                Some(geometry) => geometry,
-                None => array.geometry().map(|found| geometries[index].get_or_init(|| found))?,
-            };
+            let geometry = cached(&geometries[index], || array.geometry())?;
             if let Some((tiled, _)) = task.schema.tiled(field)
                 && let Some(tile) = task.schema.tile(field, task.partition)
             {
@@ -77,17 +78,25 @@ impl Loader {
                     (spans.unzip(), array.margins(tile.width as u32));
                 let padded = Padded::new(interior.into_iter(), &margins);
                 array.read(geometry, &Region::new_with_ranges(&state), buffer, &padded)?;
+            } else if let Some(piece) = task.schema.mesh_piece(field, task.partition) {
+                let both = numbers_of(description, array.field).zip(task.reads.first());
+                let (theirs, ours) =
+                    both.ok_or_else(|| damaged(folder, "it lacks a mesh's numbers"))?;
+                let read = || Places::read(&Array::new(folder, description, theirs));
+                let numbers = &ours.as_slice()[..piece.rows(false)];
+                cached(&places[theirs], read)?.load((&array, geometry), numbers, buffer)?;
             } else if array.field.tiles.is_empty()
                 && let Some(region) = array.region_of(geometry, task.partition)
             {
-                *buffer = Buffer::zeroed(array.bytes_in(&region));
-                let margins = vec![0; region.dimensionality()];
-                let padded = Padded::new(region.to_ranges().into_iter(), &margins);
-                array.read(geometry, &region, buffer, &padded)?;
+                *buffer = array.read_region(geometry, &region)?;
             }
         }
         Ok(())
     }
+}
+
+fn cached<T>(cell: &OnceLock<T>, make: impl FnOnce() -> Result<T>) -> Result<&T> {
+    cell.get().map_or_else(|| make().map(|made| cell.get_or_init(|| made)), Ok)
 }
 
 impl Kernel for Loader {

@@ -8,6 +8,7 @@ use stencil_protocol::export::{Description, FieldDescription, LayoutDescription}
 
 use super::arrays::{Array, by_partition};
 use super::files::{FORMAT, GROUP, sync_folder, write_whole};
+use super::meshed::numbers_of;
 use super::names::{array_name, counts_name, unused};
 use super::{Result, unusable};
 
@@ -38,6 +39,9 @@ impl Dimensions<'_> {
                 let names = ["u", "v", "w", "z", "y", "x"];
                 let names = &names[names.len().saturating_sub(field.tiles.len())..];
                 names.iter().map(|&name| name.into()).collect()
+            }
+            LayoutDescription::Meshed { .. } => {
+                field.dims.iter().take(shape.len()).cloned().collect()
             }
             LayoutDescription::Array => vec!["partition".into()],
             LayoutDescription::List | LayoutDescription::Messages => vec![format!("{array}_item")],
@@ -79,7 +83,11 @@ pub(super) fn write(export: &Path, description: &Description) -> Result<()> {
             let counts = write_by_partition(&data.counts_folder, &counts, attributes)?;
             arrays.insert(counts_name(description, &name), counts);
         }
-        let attributes = json!({ "stencil_field": field.name, "stencil_layout": field.layout });
+        let mut attributes = json!({ "stencil_field": field.name, "stencil_layout": field.layout });
+        if let Some(numbers) = numbers_of(description, field) {
+            attributes["stencil_layout"] = "meshed".into();
+            attributes["stencil_numbers"] = array_name(description, numbers).into();
+        }
         arrays.insert(name, zarr.metadata(&names, attributes));
     }
     for (name, metadata) in &arrays {

@@ -13,6 +13,7 @@ mod blocks;
 mod files;
 mod folders;
 mod loader;
+mod meshed;
 mod metadata;
 mod names;
 mod plans;

@@ -39,6 +39,7 @@ pub(super) struct Remote {
     link: Arc<Link>,
     builtins: Option<Vec<String>>,
     auto_tiles: Option<Vec<u32>>,
+    mesh_parts: Vec<(String, u32)>,
     keeps_last_fetch: bool,
     _guard_mark: Option<GuardMark>,
     is_finishing: bool,
@@ -71,6 +72,7 @@ impl Remote {
             link,
             builtins: opened.builtins,
             auto_tiles: opened.auto_tiles,
+            mesh_parts: opened.mesh_parts,
             keeps_last_fetch: is_submitted,
             _guard_mark: GuardMark::if_guarded(is_submitted),
             is_finishing: false,
@@ -231,6 +233,10 @@ impl Backend for Remote {
             Some(tiles) => Ok(TilingBasis::Recorded(tiles)),
             None => self.wait_for(|session| session.resources()).map(TilingBasis::Resources),
         }
+    }
+
+    fn mesh_parts(&self, numbers: &str) -> Option<u32> {
+        self.mesh_parts.iter().find(|(name, _)| name == numbers).map(|&(_, parts)| parts)
     }
 
     fn set_interrupt(&mut self, interrupt: Interrupt) {

@@ -33,7 +33,8 @@ pub(super) struct Domains {
 
 impl Domains {
     fn of(&self, schema: &Schema, field: FieldId) -> Option<(TopologyId, &Domain)> {
-        let topology = schema.tiled(field)?.0.grid;
+        let grid = schema.tiled(field).map(|(tiled, _)| tiled.grid);
+        let topology = grid.or_else(|| Some(schema.meshed(field)?.0.lists))?;
         Some((topology, self.by_topology.get(&topology)?))
     }
 

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use stencil_model::*;
 use stencil_protocol::client::Origin;
 use stencil_protocol::export::{
-    AxisDescription, Description, FieldDescription, GraphDescription, LOAD_KERNEL, PICKLING,
-    code_hash,
+    AxisDescription, Description, FieldDescription, GraphDescription, LOAD_KERNEL,
+    LayoutDescription, PICKLING, code_hash,
 };
 use stencil_protocol::record::decode_scalars;
 
@@ -99,16 +99,27 @@ impl Import {
         !hashes.any(|hash| hash.starts_with(PICKLING))
     }
 
-    /// The exported tile counts, if automatic tiles must keep them: because the record holds fetched
-    /// pieces, some field has a piece for each tile, or an earlier version chose them by other rules.
+    /// The exported tile counts, if automatic tiles must keep them.
     pub fn binding_tiles(&self) -> Option<Vec<u32>> {
+        let tiled = self.fields().find(|field| field.layout == LayoutDescription::Tiled)?;
+        self.binds_tiles().then(|| tiled.tiles.clone())
+    }
+
+    /// Likewise, how many parts the mesh had whose table of `numbers` has this name.
+    pub fn binding_parts(&self, numbers: &str) -> Option<u32> {
+        let table = self.origin.contents.description.fields.iter().find(|it| it.name == numbers)?;
+        self.binds_tiles().then_some(table.tiles.len() as u32)
+    }
+
+    /// Whether the record holds fetched pieces, some field has a piece for each tile, or an earlier
+    /// version chose the tiles by other rules.
+    fn binds_tiles(&self) -> bool {
         let description = &self.origin.contents.description;
         let has_local = self.fields().any(|it| it.is_stored && it.tiles.is_empty());
-        let tiled = description.fields.iter().find(|field| !field.tiles.is_empty())?;
         let kernels = description.kernels.iter().filter(|(name, _)| *name != LOAD_KERNEL);
         let mut hashes = kernels.flat_map(|(_, hashes)| hashes);
         let is_earlier = hashes.any(|it| it.contains(':') && !it.starts_with(PICKLING));
-        (has_local || description.record.is_some() || is_earlier).then(|| tiled.tiles.clone())
+        has_local || description.record.is_some() || is_earlier
     }
 
     /// The exported fields that a script may load.
@@ -162,10 +173,14 @@ impl Import {
                     format!("the export lacks `{name}`, so overwrite that before reading it");
                 found.changes.push(change);
             }
-            if ours.tiles != theirs.tiles && !std::mem::replace(&mut found.is_retiled, true) {
-                found
-                    .changes
-                    .push(format!("it has {:?} tiles, and had {:?}", ours.tiles, theirs.tiles));
+            if !ours.is_split_like(theirs) && !std::mem::replace(&mut found.is_retiled, true) {
+                let (now, before) = (&ours.tiles, &theirs.tiles);
+                found.changes.push(match ours.is_meshed() {
+                    true => {
+                        format!("its mesh has {} parts, and had {} others", now.len(), before.len())
+                    }
+                    false => format!("it has {now:?} tiles, and had {before:?}"),
+                });
             }
             if theirs.is_stored {
                 check_labels(&ours, theirs).map_err(|why| self.refusal(why))?;
@@ -323,7 +338,8 @@ fn kind_of(field: &FieldDescription) -> String {
     };
     let axes = field.split_axes().iter().map(axis).collect::<Vec<_>>().join(", ");
     let axes = if axes.is_empty() { axes } else { format!(" ({axes})") };
-    format!("{:?} {} {:?}{axes}", field.layout, field.dtype, field.shape).to_lowercase()
+    let layout = if field.is_meshed() { "meshed".into() } else { format!("{:?}", field.layout) };
+    format!("{layout} {} {:?}{axes}", field.dtype, field.shape).to_lowercase()
 }
 
 #[derive(Default)]
@@ -450,8 +466,8 @@ impl Job {
         let ours = FieldDescription::of(schema.field(field), schema, false);
         let exported = import.origin.contents.description.fields.get(field.index());
         let is_same = |it: &FieldDescription| {
-            (&it.name, &it.tiles, &it.shape, &it.dtype)
-                == (&ours.name, &ours.tiles, &ours.shape, &ours.dtype)
+            it.is_split_like(&ours)
+                && (&it.name, &it.shape, &it.dtype) == (&ours.name, &ours.shape, &ours.dtype)
         };
         match exported.is_some_and(is_same) {
             true => Ok(()),
@@ -488,8 +504,15 @@ impl Job {
         let kernel = self.declare_kernel(spec).inspect_err(|_| self.detach())?.id();
         let mut body = Body::default();
         for field in compared.loaded {
-            let launch =
-                Launch { kernel, writes: vec![field], whole_tiles: true, ..Launch::default() };
+            let reads =
+                Vec::from_iter(self.structure.schema().meshed(field).map(|it| it.0.numbers));
+            let launch = Launch {
+                kernel,
+                reads,
+                writes: vec![field],
+                whole_tiles: true,
+                ..Launch::default()
+            };
             let over = self.narrow(&launch).inspect_err(|_| self.detach())?;
             body.ops.push(Op::Launch(Launch { over, ..launch }));
         }

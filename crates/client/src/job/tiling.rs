@@ -1,4 +1,4 @@
-//! Chooses the tiles of a grid, for a driver that leaves them to Stencil.
+//! Chooses the tiles of a grid or the number of a mesh's parts, for a driver that leaves them to Stencil.
 
 use stencil_model::{Grid, ModelError};
 use stencil_protocol::client::Resources;
@@ -39,6 +39,28 @@ impl Job {
             }
         };
         Ok(Grid { width, auto: true, ..Grid::new(&tiles) })
+    }
+
+    /// Like [`Job::auto_tiles`], for how many parts a mesh of so many `faces` should have. Earlier
+    /// drivers and exports know it by the name of its table of `numbers`.
+    pub fn auto_parts(
+        &mut self,
+        faces: u64,
+        numbers: &str,
+        cells_max: TileCellsMax,
+    ) -> Result<u32> {
+        let exported = self.import.as_ref().and_then(|import| import.binding_parts(numbers));
+        if let Some(parts) = self.backend()?.mesh_parts(numbers).or(exported) {
+            return Ok(parts);
+        }
+        let tiles = match self.backend()?.tiling_basis()? {
+            TilingBasis::Recorded(tiles) => tiles,
+            TilingBasis::Resources(resources) => {
+                let (shape, tuning) = (&[faces.max(1)], GrainTuning::DEFAULT);
+                Chooser { shape, width: 1, sea_share: 1.0, resources, tuning, cells_max }.choose()
+            }
+        };
+        Ok(Grid::new(&tiles).count().min(faces) as u32)
     }
 }
 

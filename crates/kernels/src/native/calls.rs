@@ -317,7 +317,7 @@ extern "C-unwind" fn array(
         }
         _ => call.mistaken(number, if writes == 0 { "an array" } else { "an array to write" }),
     };
-    let view = View::of(call.task, field, bytes).unwrap_or_else(|why| abandon(why));
+    let view = View::of(call.task, field, bytes, padded).unwrap_or_else(|why| abandon(why));
     let stored = stored.wrapping_add(call.task.window(field, bytes).start);
     Array { has_halos: padded.into(), ..call.describe(number, [dtype, axes], &view, stored) }
 }

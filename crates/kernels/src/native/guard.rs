@@ -160,7 +160,7 @@ impl Guard {
         for (number, (halos, channel)) in
             (task.reads.len()..).zip(task.halos.iter().zip(&task.launch.halos))
         {
-            if task.schema.tiled(channel.field).is_some() {
+            if task.schema.fills_margins(*channel) {
                 continue;
             }
             for halo in halos.iter().filter(|_| !task.launch.receives.contains(&channel.field)) {

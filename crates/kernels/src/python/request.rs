@@ -29,7 +29,7 @@ fn given(
 ) -> Result<Given, KernelError> {
     let launch = task.launch;
     let field = |field: FieldId, buffer: &Buffer, padded| {
-        array(&View::of(task, field, buffer.len())?, buffer, padded)
+        array(&View::of(task, field, buffer.len(), padded)?, buffer, padded)
     };
     Ok(match argument {
         Argument::Read { index, padded } => {
@@ -88,6 +88,6 @@ fn array(view: &View, buffer: &Buffer, padded: bool) -> Result<Array, KernelErro
 fn neighbour(task: &Task<'_>, topology: TopologyId, (side, id): (Side, PartitionId)) -> Neighbour {
     match task.schema.topology(topology) {
         Topology::Grid(grid) => Neighbour::Offsets(grid.offsets(side)[..grid.tiles.len()].to_vec()),
-        Topology::Graph | Topology::Gather => Neighbour::Partition(id),
+        Topology::Graph | Topology::Gather | Topology::Indexed(_) => Neighbour::Partition(id),
     }
 }

@@ -31,7 +31,8 @@ pub fn is_worth_scattering(structure: &Structure, ranks: usize, round_trip_us: u
     let (schema, partitions) = (structure.schema(), structure.partitions());
     let halo_bytes = |field| {
         let partition = *partitions.first()?;
-        let interior = schema.tile(field, partition).map_or(0, |tile| tile.interior_bytes());
+        let rows = schema.mesh_piece(field, partition).map_or(0, |piece| piece.state_bytes());
+        let interior = schema.tile(field, partition).map_or(rows, |tile| tile.interior_bytes());
         Some(schema.stored_bytes(field, partition)? - interior)
     };
     let largest = (0..schema.fields.len() as u32).map(FieldId).filter_map(halo_bytes).max();

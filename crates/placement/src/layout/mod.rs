@@ -142,12 +142,13 @@ fn scatter(structure: &Structure, graph: &Graph, ranks: usize) -> Vec<Vec<usize>
 fn tiles(structure: &Structure, graph: &Graph) -> Option<Tiles> {
     structure.schema().topologies.iter().find_map(|topology| match topology {
         Topology::Grid(grid) => Some(Tiles::new(grid, &graph.partitions)),
-        Topology::Graph | Topology::Gather => None,
+        Topology::Graph | Topology::Gather | Topology::Indexed(_) => None,
     })
 }
 
 fn has_graph(structure: &Structure) -> bool {
-    structure.schema().topologies.contains(&Topology::Graph)
+    let is_graph = |it: &Topology| matches!(it, Topology::Graph | Topology::Indexed(_));
+    structure.schema().topologies.iter().any(is_graph)
 }
 
 /// Of the divisions that are worth trying, the one that needs the least traffic.

@@ -57,6 +57,8 @@ pub struct Opened {
     pub builtins: Option<Vec<String>>,
     /// The automatic tile counts that an earlier driver chose, if they are in the log.
     pub auto_tiles: Option<Vec<u32>>,
+    /// The name of each table of a mesh that is in the log, and how many parts the mesh has.
+    pub mesh_parts: Vec<(String, u32)>,
     /// The cluster's timeouts, which say when a silent leader is overdue.
     pub timeouts: crate::Timeouts,
     /// How far the job has come.

@@ -160,6 +160,7 @@ impl Driver {
             past: job.past().into(),
             builtins: registry.builtins(),
             auto_tiles: job.history.head_structure.schema().auto_tiles().map(<[_]>::to_vec),
+            mesh_parts: job.history.head_structure.schema().mesh_parts(),
             timeouts: now.timeouts,
             logged,
         };

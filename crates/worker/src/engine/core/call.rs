@@ -189,9 +189,9 @@ impl KernelCall {
         for &channel in &launch.halos {
             let (field, attempt) = (channel.field, context.assignment.attempt);
             let index = partition.current_halos(channel, attempt)?;
-            let tile = schema.tile(field, partition.id);
-            if let Some(tile) = &tile {
-                let band = band.map(|band| tile.band_bytes(band));
+            if schema.fills_margins(channel) {
+                let band =
+                    band.and_then(|it| Some(schema.tile(field, partition.id)?.band_bytes(it)));
                 // Land stays zero in a field that the task changes.
                 let is_restored = !launch.writes.contains(&field);
                 partition.prepare_halos(index, band, schema, |offset, bytes| {
@@ -199,7 +199,7 @@ impl KernelCall {
                 });
             }
             let mut halos = take(&mut partition.carried_state.held[index].halos);
-            if tile.is_none() && launch.receives.contains(&field) {
+            if launch.receives.contains(&field) {
                 let mailbox = Arc::make_mut(partition.field(field, schema));
                 messages::deliver(mailbox, channel.topology, &mut halos);
             }
