@@ -26,6 +26,8 @@ from stencil.launches import write as write
 from stencil.library import Library as Library
 from stencil.library import build as build
 from stencil.library import include_folder as include_folder
+from stencil.meshes import Mesh as Mesh
+from stencil.meshes import Table as Table
 from stencil.output import Output as Output
 from stencil.state import State as State
 from stencil.task import TASK as TASK

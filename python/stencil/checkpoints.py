@@ -7,6 +7,8 @@ import re
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+import numpy as np
+
 from stencil._driver import venue
 from stencil.errors import BadInput, Error, Refused
 
@@ -43,6 +45,12 @@ def open_checkpoint(
                 why = f"`{source}` is no export, nor a job that can be exported: {error}"
                 raise BadInput(why) from None
     fields: xarray.Dataset = xarray.open_zarr(ExportStore(folder), chunks=None)
+    # A mesh's rows are stored part after part.
+    tables = {it.attrs.get("stencil_numbers") for it in fields.data_vars.values()} - {None}
+    orders = {name: np.argsort(fields[name].values) for name in tables}
+    for name, it in fields.data_vars.items():
+        if (order := orders.get(it.attrs.get("stencil_numbers"))) is not None:
+            fields[name] = it[order]
     # Outputs keep their records and sums in fields of their own, and regridders their weights.
     own = re.compile(r"output \d+[: ]|stencil derived: ")
     return fields.drop_vars([name for name in fields.data_vars if own.match(str(name))])

@@ -46,7 +46,7 @@ def noise(
     The array has the shape of `like`, and does not depend on the tiling. Its items are uniform in
     [0, 1), or normal with mean 0 and variance 1. Kernels take it like a read-only float64 field.
     """
-    if not isinstance(like, TiledField):
+    if not isinstance(like, TiledField) or like.grid._is_mesh:
         raise BadInput("noise() takes its shape from a field of a grid; otherwise use random()")
     if distribution not in ("uniform", "normal"):
         raise BadInput(f"noise is 'uniform' or 'normal', not {distribution!r}")

@@ -33,6 +33,8 @@ if TYPE_CHECKING:
 _DTYPES = ("bool", "uint8", "int32", "uint32", "int64", "uint64", "float32", "float64")
 _Index: TypeAlias = int | slice | EllipsisType
 
+DERIVED = "stencil derived: "
+"""Begins the names of fields that follow from the partitions. A resumed job keeps its own."""
 _UNASKED_BYTES_MAX = 256 << 20
 """The driver builds no more of a field's items until it knows that the job fits."""
 
@@ -126,17 +128,20 @@ class TiledField(Field):
         self.attrs: dict[str, Any] = {}
         """Its attributes, such as units, for `to_xarray` and output."""
         self._layout, self._dims = layout, dims
+        names = dims or (self._dims_among(grid._axes.dims) if grid._axes.dims else ())
+        self._register(self._declare((name, names, scratch)))
+        self._sources: dict[tuple[str, str, bool], input.Source] = {}
+
+    def _declare(self, named: tuple[str, Sequence[str], bool]) -> _native.Field:
+        layout = self._layout
         is_on_far_face = layout.point in "VF", layout.point in "UF"
         axes = list(zip(layout.shape, layout.kinds, strict=True))
-        handle = self._job._native.tiled(
-            (name, dims or (self._dims_among(grid._axes.dims) if grid._axes.dims else ()), scratch),
-            self.dtype.name,
-            grid._handle,
-            axes,
-            (layout.halo, layout.has_ghosts, is_on_far_face, layout.is_vector),
-        )
-        self._register(handle)
-        self._sources: dict[tuple[str, str, bool], input.Source] = {}
+        margin = layout.halo, layout.has_ghosts, is_on_far_face, layout.is_vector
+        return self._job._native.tiled(named, self.dtype.name, self.grid._handle, axes, margin)
+
+    def _row_numbers(self) -> tuple[Field, ...]:
+        """What a kernel needs besides its `Task`, to know its place in the global array."""
+        return ()
 
     def _label(self) -> None:
         if (axes := self.grid._axes).dims:
@@ -303,7 +308,12 @@ class TiledField(Field):
         self._sources[where] = source
         record = -1 if at is None else at
         checksum, _ = job.launch(
-            source, Use(self, True, None), WHOLE_TASK, record, reduce=("sum", "sum")
+            source,
+            Use(self, True, None),
+            WHOLE_TASK,
+            record,
+            *self._row_numbers(),
+            reduce=("sum", "sum"),
         )
         if not job._native.is_in_loop():
             is_news = not job.is_catching_up

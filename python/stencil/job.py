@@ -25,12 +25,14 @@ from stencil._io.description import Options
 from stencil._io.tiling import FOLD_SLACK, ONE_GRID, Tiling
 from stencil._io.variables import Levels
 from stencil._lints import stalls, syntax
+from stencil._mesh.connectivity import Connectivity, On
 from stencil._shipping import files
 from stencil._shipping.trail import Trail
 from stencil.control import Branch, Loop
 from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField, swap
 from stencil.launches import Argument, Kernel, Launcher, padded, write
+from stencil.meshes import Mesh
 from stencil.output import Output, take_inheritance
 from stencil.state import State, resumable_steps
 from stencil.topologies import Edges, Graph, Grid, Subset
@@ -239,6 +241,47 @@ class Job(JobCore):
             grid._hint_costs(np.where(grid._land, np.float32(0.25), np.float32(1)))
         self._label_fields()
         return grid
+
+    def mesh(
+        self,
+        cells: ArrayLike,
+        parts: int | ArrayLike | Literal["auto"] = "auto",
+        *,
+        halo: int = 1,
+        start_index: int | None = None,
+        fill_value: int | None = None,
+        edges: ArrayLike | None = None,
+        dims: Mapping[On, str] | None = None,
+        coords: Mapping[On, Mapping[str, ArrayLike]] | None = None,
+        cost: ArrayLike | None = None,
+        name: str = "mesh",
+    ) -> Mesh:
+        """Declares an unstructured mesh of polygons, which METIS splits into `parts`.
+
+        Args:
+            cells: A row for each face, with its nodes in order around it. Shorter rows are padded
+                with masked items, NaN, a fill value, numbers below `start_index`, or repeats.
+            parts: How many there are, or the part of each face. `"auto"` lets Stencil choose, for
+                the job's cores and network, once the job has its workers.
+            halo: How many rings of faces a part sees around its own, with their nodes and edges.
+            start_index: The number of the first node; by default that attribute of `cells`, or 0.
+            fill_value: A number that is padding, besides the `_FillValue` of `cells`.
+            edges: The two nodes of each edge, if you have numbers for them. Otherwise they are
+                numbered in order of their lower node, and then of their higher one.
+            dims: Names for its axes `node`, `face` and `edge`, as in `{"faces": "nCells"}`.
+            coords: Their coordinates, as in `{"nodes": {"lon": lon, "lat": lat}}`.
+            cost: The expected work of each face, in any unit. Parts get equal shares of it.
+            name: What output and exports call it. Each of a job's meshes needs its own.
+        """
+        dims, coords = dims or {}, coords or {}
+        if not all(isinstance(it, Mapping) for it in (dims, coords, *dict(coords).values())):
+            raise BadInput(
+                'a mesh\'s `dims` and `coords` go by location, as in dims={"nodes": "nod2"} and '
+                'coords={"nodes": {"lon": lon}}'
+            )
+        nodes = next(map(np.size, coords.get("nodes", {}).values()), None)
+        connectivity = Connectivity(cells, edges, start_index, fill_value, nodes)
+        return Mesh(self, name, connectivity, parts, halo, dims, coords, cost)
 
     def graph(
         self,

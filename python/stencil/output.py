@@ -53,9 +53,9 @@ class Output:
         options: Options,
         overwrite: bool,
     ) -> None:
-        grids = {getattr(field, "grid", None) for field in fields}
+        grids = {it.grid._whole if isinstance(it, TiledField) else None for it in fields}
         if len(grids) != 1 or None in grids:
-            raise BadInput("an output takes one or more fields, all tiled on the same grid")
+            raise BadInput("an output takes one or more fields, all tiled on the same grid or mesh")
         if path.endswith(".nc4"):
             raise BadInput("NetCDF output is in the classic format, not NetCDF-4; name it .nc")
         if any(other.path == path for other in job._outputs):
@@ -68,13 +68,14 @@ class Output:
         if pattern:
             files.note_output(job._native, path, pattern.matches)
         self._job, self._fields, self._grid = job, fields, fields[0].grid
+        self._tiling = self._grid._tiling_of(fields)
         self._variables, contents = describe(fields, options, is_netcdf=bool(pattern))
         self._start, self._is_start_given = contents.mean_start, options.start is not None
         self._time_attrs = contents.attrs["time"]
         self._is_mean = self._start is not None
         newcomer = _newcomer(job, overwrite)
         export = newcomer.export
-        stages = Stages(export.folder if export else "", self._grid._tiling, self._variables)
+        stages = Stages(export.folder if export else "", self._tiling, self._variables)
         try:
             self._store = (
                 NetcdfStore(pattern, newcomer, contents, self._variables)
@@ -219,16 +220,16 @@ class Output:
         self._sums: list[LocalField | TiledField] = []
         if self._is_mean:
             self._sums.append(LocalField(job, f"{prefix}: weight", np.float64, (1,)))
-            for each in self._variables:
+            for field, each in zip(self._fields, self._variables, strict=True):
                 name = f"{prefix}: sum of {each.name}"
-                self._sums.append(TiledField(self._grid, name, np.float64, each.layout))
+                self._sums.append(field.grid._field_type(field.grid, name, np.float64, each.layout))
         if self._store.manifest.first_iteration:
-            for field in (self._parts, self._staged, *self._sums):
-                job._native.begin_after_export(field.name)
+            for stage in (self._parts, self._staged, *self._sums):
+                job._native.begin_after_export(stage.name)
 
     def _choose_writers(self) -> None:
         """Call it whenever the job's tiles may have changed, with no record staged."""
-        tiling, tiles = self._grid._tiling, self._grid.partitions
+        tiling, tiles = self._tiling, self._grid.partitions
         writers, edges = records.choose_writers(tiling, tiles, self._variables)
         self._gather.rewire(edges)
         workspace, first = self._store.workspace, min(tiles, default=0)
@@ -250,7 +251,7 @@ class Output:
 
     def _check_writers(self) -> None:
         """An export's staged record can be written only by the tiles that it was sent to."""
-        tiling, tiles = self._grid._tiling, self._grid.partitions
+        tiling, tiles = self._tiling, self._grid.partitions
         exported = self._grid._among(self._job._native.exported_partitions())
         ours, theirs = (
             [it[:1], *records.choose_writers(tiling, it, self._variables)[0]]

@@ -49,6 +49,8 @@ class Topology(TopologyCore, Described):
 class Grid(Topology, GridCore):
     """Cells, split into tiles that are the job's partitions. `Job.grid` makes one."""
 
+    _field_type = TiledField
+
     def __init__(
         self,
         job: JobCore,
@@ -222,7 +224,7 @@ class Grid(Topology, GridCore):
             dtype = np.dtype(np.dtype(dtype or np.float64).name)
             if initial is not None:
                 initial = contents(name, dtype, initial, layout.shape, may_not_fit=True)
-            field = TiledField(self, name, dtype, layout, own_dims, scratch)
+            field = self._field_type(self, name, dtype, layout, own_dims, scratch)
             field.attrs = attrs
             self._axes.add_dims(own_dims)
         if faces:

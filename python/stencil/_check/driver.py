@@ -26,6 +26,7 @@ from stencil.errors import BadInput
 from stencil.fields import Adapted, TiledField
 from stencil.launches import Kernel, Launcher, _kind, name_of
 from stencil.library import NativeKernel
+from stencil.meshes import Location
 
 Pieces = list[tuple[int, bytes]]
 
@@ -131,10 +132,11 @@ class Recorder:
             return pieces
         if not isinstance(field, TiledField):
             return []
-        whole, serial = np.zeros(field.shape, field.dtype), self._tiles[field.grid.shape]
+        whole, grid = np.zeros(field.shape, field.dtype), field.grid
+        serial = grid._asked_numbering if isinstance(grid, Location) else self._tiles[grid.shape]
         for partition, data in pieces:
-            tile = whole[field.index(partition)]
-            tile[...] = np.frombuffer(data, field.dtype).reshape(tile.shape)
+            place = field.index(partition)
+            whole[place] = np.frombuffer(data, field.dtype).reshape(whole[place].shape)
         tiles = (field._layout.index(serial.index(at)) for at in range(np.prod(serial.tiles)))
         return [(at, whole[index].tobytes()) for at, index in enumerate(tiles)]
 

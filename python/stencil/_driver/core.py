@@ -14,8 +14,9 @@ import numpy as np
 from stencil import _native
 from stencil._driver.notebook import Described, Follower
 from stencil._io.axes import Axes
+from stencil._io.contents import Contents
 from stencil._io.manifest import digest
-from stencil._io.tiling import Tiling
+from stencil._io.tiling import Numberings, Tiling
 from stencil._native import Cluster, Job
 from stencil.errors import BadInput
 from stencil.task import Array
@@ -118,6 +119,8 @@ class JobCore(Described):
                 f"tile {dry[0]} is land on a grid with ghosts=True, which cannot be flooded; mark "
                 "it as sea in the mask, and keep it out with job.edit(remove=...) until then"
             )
+        if any(grid._is_mesh and it < prod(grid.tiles) for grid in self._grids for it in remove):
+            raise BadInput("an edit cannot remove a part of a mesh; launch `over` a subset instead")
         outputs = self._outputs if remove or add else []
         # A record is written by the tiles that it was taken from.
         for output in outputs:
@@ -146,9 +149,11 @@ class GridCore(TopologyCore):
     shape: tuple[int, ...]
     tiles: tuple[int, ...]
     field: Callable[..., Any]
+    _field_type: Callable[..., Any]
     _tiling: Tiling
     _axes: Axes
     _land: Array | None
+    _is_mesh = False
     _left_out: frozenset[int] = frozenset()
     """The tiles that its mask has left out."""
     _foreign: frozenset[int] = frozenset()
@@ -175,6 +180,18 @@ class GridCore(TopologyCore):
         if not 0 <= partition < prod(self.tiles):
             raise BadInput(f"a grid of {self.tiles} tiles has no tile {partition}")
         return self._tiling.index(partition)
+
+    @property
+    def _whole(self) -> object:
+        """What the fields of one output must share: a grid, or a mesh."""
+        return self
+
+    def _tiling_of(self, fields: Any) -> Tiling | Numberings:
+        """How the fields of one output are split."""
+        return self._tiling
+
+    def _describe_in(self, contents: Contents, fields: Any) -> None:
+        """Adds to an output of these fields whatever readers need besides coordinates."""
 
     def _conflict(self, other: Self, does_reduce: bool) -> str | None:
         """Why one launch cannot take fields of both grids, and what to do about it."""

@@ -103,7 +103,7 @@ class Contents:
         # `ZarrArray` knows only numbers, so `metadata` and `coordinate_file` supply the rest.
         dtype = "uint8" if is_text(values) else values.dtype.name
         self._add(name, describe_array(values.shape, values.shape, dtype), dims, attrs)
-        for field in self.fields if name not in dims else ():
+        for field in self.fields if dims and name not in dims else ():
             is_chosen = "coordinates" in self._given.get(field, {})
             if {*dims} <= {*self.dims[field]} and not is_chosen:
                 self.attrs[field]["coordinates"] += f" {name}"

@@ -26,6 +26,14 @@ def geographic_kind(name: str, attrs: Attributes) -> str | None:
     return None
 
 
+def geographic_attrs(name: str, attrs: Attributes) -> Attributes:
+    """`attrs`, completed if they are a latitude's or a longitude's, so that CDO knows the grid."""
+    if (kind := geographic_kind(name, attrs)) is None:
+        return attrs
+    units = "degrees_north" if kind == "latitude" else "degrees_east"
+    return {"standard_name": kind, "units": units, **attrs}
+
+
 def is_text(values: Array) -> bool:
     """Whether these coordinates are names."""
     return bool(values.size) and isinstance(values.flat[0], str | bytes)

@@ -13,14 +13,12 @@ from numpy.typing import ArrayLike, DTypeLike
 from stencil._io import cf
 from stencil._io.axes import Axes
 from stencil._io.contents import Contents
-from stencil._io.coordinates import geographic_kind, is_text
+from stencil._io.coordinates import geographic_attrs, is_text
 from stencil._io.labels import Labels, attrs_of
 from stencil._io.variables import Levels, Variable
 from stencil.errors import BadInput
 from stencil.fields import TiledField
 from stencil.task import Array, unmasked
-
-_DEGREES = {"latitude": "degrees_north", "longitude": "degrees_east"}
 
 
 @dataclass(frozen=True)
@@ -57,8 +55,8 @@ def describe(
     planes: list[tuple[str, ...]] = []
     kept: dict[str, list[int] | None] = {}
     for field in fields:
-        names = field._dims_among(dims)
-        own = field._dims_among(axes.default_dims())
+        own = field._dims_among(field.grid._axes.default_dims())
+        names = field._dims_among(dims) if options.dims else own
         renamed |= zip(own, names, strict=True)
         planes.append(tuple(own[axis] for axis in field._layout.split))
         unsplit = [
@@ -91,7 +89,9 @@ def describe(
         asked = options.levels if isinstance(options.levels, Mapping) else chosen or ["levels"]
         if unknown := [dim for dim in asked if dim not in chosen]:
             raise BadInput(f"no field of this output has an axis of {unknown} that is not split")
-    _add_coordinates(contents, axes, renamed, lengths, chosen, coords, planes)
+    every = [*dict.fromkeys(field.grid._axes for field in fields)]
+    _add_coordinates(contents, every, renamed, lengths, chosen, coords, planes)
+    fields[0].grid._describe_in(contents, fields)
     if unknown := [name for name in options.attrs if name not in contents.attrs]:
         raise BadInput(
             f"there are attrs for `{unknown[0]}`, but the output holds {[*contents.arrays]}"
@@ -101,7 +101,7 @@ def describe(
 
 def _add_coordinates(
     contents: Contents,
-    axes: Axes,
+    every: Sequence[Axes],
     renamed: Mapping[str, str],
     lengths: Mapping[str, int],
     levels: Mapping[str, Array],
@@ -110,12 +110,14 @@ def _add_coordinates(
 ) -> None:
     """Adds the `given` coordinates, and all others that the grid knows.
 
+    `every` has the grid's axes, or a mesh's for each of its locations in the output.
     `renamed` has the output's name for each of the fields' axes. The rest go by those names, but
     for `planes`, which has the split axes of each field.
     """
     found: dict[str, tuple[Sequence[str], Array, cf.Attributes]]
     found = {dim: ([dim], np.arange(lengths[dim]), {}) for dim in levels}
-    known = axes.coordinates({own: lengths[dim] for own, dim in renamed.items()})
+    axes, own_lengths = every[0], {own: lengths[dim] for own, dim in renamed.items()}
+    known = {name: it for each in every for name, it in each.coordinates(own_lengths).items()}
     for own, (own_dims, values, attrs) in known.items():
         name, dims = renamed.get(own, own), [renamed[it] for it in own_dims]
         is_free = contents.can_add(name) and (name not in lengths or dims == [name])
@@ -126,9 +128,7 @@ def _add_coordinates(
         dims, values, attrs = [name], np.asarray(each), attrs_of(each)
         if values.ndim == axes.count > 1 and name not in lengths:
             plane, values = _on_plane(name, each, axes, shapes)
-            dims, kind = [renamed[it] for it in plane], geographic_kind(name, attrs)
-            # Without these, CDO would not know the grid.
-            attrs = {"standard_name": kind, "units": _DEGREES[kind], **attrs} if kind else attrs
+            dims, attrs = [renamed[it] for it in plane], geographic_attrs(name, attrs)
         if values.shape != tuple(map(lengths.get, dims)) or not _is_writable(values):
             raise BadInput(
                 f"the coordinate `{name}` must be a name, a time or a number for each item along "

@@ -3,7 +3,7 @@
 import os
 from collections.abc import Mapping
 from copy import deepcopy
-from itertools import combinations
+from itertools import combinations, pairwise
 from math import fsum, prod
 from typing import Any, NamedTuple
 
@@ -18,6 +18,8 @@ from stencil.errors import BadInput
 from stencil.task import Array, Task
 
 _COMPARED_ITEMS_MAX = 1 << 22
+_SPAN_ITEMS_MAX = 1 << 21
+"""A part of a mesh reads the spans of a file that have its rows, of up to so many items each."""
 
 
 def record_number(at: Any) -> int:
@@ -77,6 +79,17 @@ class _Layout(NamedTuple):
         fixed += [] if at is None else [(self.record_axis, at)]
         return self.alignment.take(stored.items, box, fixed)
 
+    def take_rows(
+        self, stored: Stored, rows: Array, shape: tuple[int, ...], at: int | None
+    ) -> Array:
+        """The ascending `rows` of the field's first axis, which make an array of this `shape`."""
+        items = np.empty(shape, stored.dtype)
+        spans = rows // max(_SPAN_ITEMS_MAX // max(prod(shape[1:]), 1), 1)
+        for start, stop in pairwise(np.flatnonzero(np.diff(spans, prepend=-1, append=-1))):
+            span = slice(int(rows[start]), int(rows[stop - 1]) + 1)
+            items[start:stop] = self.take(stored, (span,), at)[rows[start:stop] - span.start]
+        return items
+
 
 class Source:
     """An array in a file. Called as a kernel, it reads one tile."""
@@ -135,8 +148,10 @@ class Source:
                 "same file on every machine, and do not change it while it is being read"
             )
 
-    def __call__(self, tile: Array, task: Task, record: int) -> tuple[float, float]:
-        """Returns checksums of the items as stored, and as unpacked.
+    def __call__(
+        self, tile: Array, task: Task, record: int, rows: Array | None = None
+    ) -> tuple[float, float]:
+        """Returns checksums of the items as stored, and as unpacked. A mesh gives its `rows`.
 
         The job records them, so a replay that reads other values fails.
         """
@@ -145,7 +160,10 @@ class Source:
         with opener(self._path, self._variable) as stored:
             layout = self._layout or self._lay_out(stored, deepcopy(self._axes), at)
             self._check(stored, layout, at)
-            items = layout.take(stored, self._target.layout.index(task.index), at)
+            if rows is None:
+                items = layout.take(stored, self._target.layout.index(task.index), at)
+            else:
+                items = layout.take_rows(stored, rows, tile.shape, at)
         typed = cf.decode_type(items, stored.attrs, self._what)
         if tile.dtype.kind == "f":
             tile[...] = cf.decode_items(items, stored.attrs, self._what)

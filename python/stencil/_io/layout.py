@@ -21,8 +21,14 @@ class Layout:
     halo: int
     has_ghosts: bool
     point: str = "T"
-    """Where in its cell an item lies, as a fold sees it: T, U, V or F."""
+    """Where in its cell an item lies, as a fold sees it: T, U, V or F. On a mesh it is
+    `nodes`, `faces` or `edges`."""
     is_vector: bool = False
+
+    @property
+    def is_on_mesh(self) -> bool:
+        """Whether its rows are a mesh's."""
+        return self.point in ("nodes", "faces", "edges")
 
     @property
     def split(self) -> list[int]:
@@ -33,7 +39,7 @@ class Layout:
         """The items that belong to some of the grid's cells, with all their faces."""
         index = [slice(0, length) for length in self.shape]
         for axis, span in zip(self.split, cells, strict=True):
-            index[axis] = slice(span.start, span.stop + (self.kinds[axis] == "faces"))
+            index[axis] = slice(span.start, span.stop + 1) if self.kinds[axis] == "faces" else span
         return tuple(index)
 
     def land(self, cells: Array) -> Array:

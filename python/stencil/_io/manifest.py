@@ -142,7 +142,7 @@ def digest(item: Any) -> str:
 
 def layout_digest(arrays: Mapping[str, Any]) -> str:
     """The `Manifest.layout` of arrays with this metadata."""
-    growing = {name: it for name, it in arrays.items() if it["dimension_names"][0] == "time"}
+    growing = {name: it for name, it in arrays.items() if "time" in it["dimension_names"][:1]}
     return digest({name: [it["shape"][1:], *map(it.get, _LAYOUT)] for name, it in growing.items()})
 
 

@@ -20,12 +20,12 @@ from dataclasses import dataclass
 from functools import cache
 from math import prod
 from pathlib import Path
-from typing import NamedTuple, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 
 from stencil import _native
-from stencil._io.tiling import Tiling
+from stencil._io.tiling import Numbering, Numberings, Tiling
 from stencil._io.variables import SHARD_BYTES, Variable
 from stencil._io.workspace import STAMP, deposit, note_name
 from stencil.errors import BadInput
@@ -35,7 +35,8 @@ LEFT_OUT = -1
 _WAITING_MAX = 4
 """More writers than this in one process do not write in the background, but at the next record."""
 
-Box: TypeAlias = tuple[slice, ...]
+Box: TypeAlias = tuple[Any, ...]
+"""A slice on each axis, or on that of a mesh perhaps an array of indices."""
 
 
 class _Part(NamedTuple):
@@ -53,7 +54,7 @@ class Plan:
 
     path: str
     workspace: str
-    tiling: Tiling
+    tiling: Tiling | Numberings
     variables: list[Variable]
     writers: list[Array]
     """For each variable, the writer of each shard. One that is all land has none, and no file, if
@@ -64,7 +65,11 @@ class Plan:
     def parts(self, tile: int, number: int) -> Iterator[_Part]:
         """The parts of the variable with this number, in the order in which `tile` sends them."""
         variable = self.variables[number]
-        own, lengths = variable.layout.index(self.tiling.index(tile)), variable.shard
+        tiling, lengths = self.tiling.of(variable.layout), variable.shard
+        if isinstance(tiling, Numbering):
+            yield from _scattered_parts(tiling.rows(tile), lengths, self.writers[number])
+            return
+        own = variable.layout.index(tiling.index(tile))
         spans = zip(own, lengths, strict=True)
         for at in itertools.product(*(range(s.start // n, -(-s.stop // n)) for s, n in spans)):
             shard = tuple(slice(i * n, i * n + n) for i, n in zip(at, lengths, strict=True))
@@ -76,8 +81,16 @@ class Plan:
         return [it.key(record, at) for it, by in written for at in np.argwhere(by >= 0).tolist()]
 
 
+def _scattered_parts(rows: Array, lengths: list[int], writers: Array) -> Iterator[_Part]:
+    """The parts of ascending `rows` of a mesh, in shards of whole rows with these `lengths`."""
+    shards, places = np.divmod(rows, lengths[0])
+    for start, stop in itertools.pairwise(np.flatnonzero(np.diff(shards, prepend=-1, append=-1))):
+        at = (int(shards[start]), *[0] * (len(lengths) - 1))
+        yield _Part(at, int(writers[at]), (slice(start, stop),), (places[start:stop],))
+
+
 def choose_writers(
-    tiling: Tiling, tiles: list[int], variables: list[Variable]
+    tiling: Tiling | Numberings, tiles: list[int], variables: list[Variable]
 ) -> tuple[list[Array], set[tuple[int, int]]]:
     """`Plan.writers` for a job with these `tiles`, and the pairs of a sender and its writer.
 
@@ -89,15 +102,17 @@ def choose_writers(
     writers, assigned_bytes = [], 0
     for variable in variables:
         layout, turn = variable.layout, assigned_bytes // SHARD_BYTES
+        split = tiling.of(layout)
+        # Several of NetCDF's shards may lie in one row of tiles, and any of a mesh's in one part.
+        rotates = variable.is_netcdf or isinstance(split, Numbering)
         chosen = np.full(
             [-(-a // n) for a, n in zip(layout.shape, variable.shard, strict=True)], -1
         )
         for at in np.ndindex(chosen.shape):
             spans = (variable.cells(axis, at[axis]) for axis in layout.split)
-            nearby = ids[np.ix_(*itertools.starmap(tiling.covering, enumerate(spans)))]
+            nearby = ids[np.ix_(*itertools.starmap(split.covering, enumerate(spans)))]
             if senders := nearby[nearby >= 0].tolist():
-                # Several of NetCDF's shards may lie in one row of tiles.
-                nth = len(senders) // 2 + turn + sum(at) * variable.is_netcdf
+                nth = len(senders) // 2 + turn + sum(at) * rotates
                 chosen[at] = writer = senders[nth % len(senders)]
                 edges.update((sender, writer) for sender in senders)
             elif variable.dtype.kind != "f" and variable.land_value and tiles:
@@ -233,9 +248,10 @@ def assemble(plan: Plan, writer: int, record: int, staged: Array) -> Iterator[tu
     }
     for sender, (number, variable) in itertools.product(senders, enumerate(plan.variables)):
         for part in (it for it in plan.parts(int(sender), number) if it.writer == writer):
-            box = shards[number, part.shard][part.in_shard]
+            shard = shards[number, part.shard]
+            box = shard[part.in_shard]
             items, messages = messages[: box.nbytes], messages[box.nbytes :]
-            box[...] = items.view(variable.dtype).reshape(box.shape)
+            shard[part.in_shard] = items.view(variable.dtype).reshape(box.shape)
     for (number, at), items in shards.items():
         yield plan.variables[number].key(record, at), plan.variables[number].encode(items)
 

@@ -15,7 +15,7 @@ import numpy as np
 from stencil._io import records
 from stencil._io.manifest import Manifest
 from stencil._io.ownership import Staged
-from stencil._io.tiling import Tiling
+from stencil._io.tiling import Numberings, Tiling
 from stencil._io.variables import Variable
 from stencil.errors import BadInput
 from stencil.task import Array
@@ -26,7 +26,7 @@ _CRC_BYTES = 4
 class Stages:
     """Reads the export in `folder`, for an output of these variables."""
 
-    def __init__(self, folder: str, tiling: Tiling, variables: list[Variable]) -> None:
+    def __init__(self, folder: str, tiling: Tiling | Numberings, variables: list[Variable]) -> None:
         self._folder, self._tiling, self._variables = Path(folder), tiling, variables
 
     def staged(self, position: Manifest) -> Staged | None:

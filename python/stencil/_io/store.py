@@ -96,13 +96,13 @@ class Store:
             manifest.admit(self._newcomer.job, self._newcomer.driver, self._claim.heir)
             manifest.arrays, manifest.layout = [*self._arrays], layout_digest(self._metadata)
             manifest.levels = digest(self._contents.levels)
-            for name in self._arrays:
+            for name in self._growing:
                 (self._root / name / "c").mkdir(parents=True, exist_ok=True)
             for name in self._contents.coords:
                 key, content = self._contents.coordinate_file(name)
-                (self._root / key).parent.mkdir(exist_ok=True)
-                sync(self._root / name / "c")
+                (self._root / key).parent.mkdir(parents=True, exist_ok=True)
                 self._drafts.write(key, content)
+                sync(self._root / name / "c")
                 self._drafts.write(f"{name}/zarr.json", json.dumps(self._metadata[name]).encode())
             self._show(manifest)
             # Coordinates are not in the job's record, so this driver's may be other ones.

@@ -1,16 +1,19 @@
-"""How a grid's cells are split into tiles. It must agree with the model's `Tile`."""
+"""How a grid's cells are split into tiles, as in the model's `Tile`, and a mesh's into parts."""
 
 from __future__ import annotations
 
 from dataclasses import dataclass
 from math import prod
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from stencil import _native
+from stencil._io.layout import Layout
 from stencil.errors import BadInput
 from stencil.library import Library
+from stencil.task import Array
 
 ONE_GRID = (
     'declare one grid of only the axes to split, as in job.grid((ny, nx), dims=("y", "x"), ...), '
@@ -74,6 +77,10 @@ class Tiling:
             )
         return Tiling(self.shape, tiles, self.is_auto)
 
+    def of(self, _: Layout) -> Tiling:
+        """How a field with this layout is split."""
+        return self
+
     def span(self, axis: int, tile: int) -> slice:
         """The cells of the nth tile along `axis`."""
         cells, tiles = self.shape[axis], self.tiles[axis]
@@ -92,3 +99,49 @@ class Tiling:
         length, tiles = self.shape[axis], self.tiles[axis]
         first, last = ((end * tiles - 1) // length for end in (cells.start + 1, cells.stop))
         return range(first, last + 1)
+
+
+@dataclass(frozen=True, eq=False)
+class Numbering:
+    """Which of a mesh's nodes, faces or edges each part owns. It stands in for a `Tiling`."""
+
+    order: Array
+    """Their global numbers, part after part, and ascending within each."""
+    starts: Array
+    """Where each part begins among those, and then where the last one ends."""
+
+    @staticmethod
+    def of_owners(owners: Array, parts: int) -> Numbering:
+        """Takes the part of each row."""
+        starts = np.concatenate([[0], np.cumsum(np.bincount(owners, minlength=parts))])
+        return Numbering(np.argsort(owners, kind="stable").astype(np.int32), starts)
+
+    @property
+    def tiles(self) -> tuple[int, ...]:
+        """The number of parts."""
+        return (len(self.starts) - 1,)
+
+    def rows(self, part: int) -> Array:
+        """The global numbers of a part's own rows."""
+        return self.order[self.starts[part] : self.starts[part + 1]]
+
+    def index(self, part: int) -> tuple[Any, ...]:
+        """A part's place in a global array."""
+        return (self.rows(part),)
+
+    def covering(self, _: int, rows: slice) -> Array:
+        """The parts that own some of these `rows`."""
+        places = np.flatnonzero((rows.start <= self.order) & (self.order < rows.stop))
+        return np.flatnonzero(np.diff(np.searchsorted(places, self.starts)))
+
+
+@dataclass(frozen=True, eq=False)
+class Numberings:
+    """Those of one mesh, by the `point` of the fields that have them."""
+
+    tiles: tuple[int, ...]
+    by_point: dict[str, Numbering]
+
+    def of(self, layout: Layout) -> Numbering:
+        """How a field with this layout is split."""
+        return self.by_point[layout.point]

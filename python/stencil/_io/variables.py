@@ -100,7 +100,7 @@ class Variable:
         """Whether each item of the task's tile is land."""
         if self.face_land is not None:
             return np.broadcast_to(self.face_land, self.layout.shape)[self.layout.index(task.index)]
-        if "faces" in self.layout.kinds:
+        if "faces" in self.layout.kinds or self.layout.is_on_mesh:
             return np.array(False)
         unsplit = [axis for axis, kind in enumerate(self.layout.kinds) if kind == "whole"]
         return np.expand_dims(~task.sea, unsplit)
