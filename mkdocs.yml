@@ -59,6 +59,7 @@ nav:
       - docs/launches.md
       - docs/python-kernels.md
       - docs/fields.md
+      - docs/meshes.md
       - docs/control-flow.md
       - docs/files.md
       - docs/forcing.md

@@ -10,7 +10,9 @@ from support import HERE, run, start, wait_for
 EXAMPLES = HERE.parent.parent / "examples"
 
 
-@pytest.mark.parametrize("name", ["heat.py", "pagerank.py", "shallow_water/channel.py"])
+@pytest.mark.parametrize(
+    "name", ["heat.py", "mesh/diffusion.py", "pagerank.py", "shallow_water/channel.py"]
+)
 def test_small_examples(cluster, name):
     expected, _ = run("run", EXAMPLES / name, "--reference")
     assert "digest" in expected
