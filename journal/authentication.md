@@ -27,3 +27,8 @@ fast code. We fixed the signatures, thought that was all, and needed a second pr
 
 In the same runs a connection with its `Outbox` held 12 to 14 KiB at the listener, a broadcast to all 12,000 with a reply
 from each took 49 to 85 ms, and one stream of 1 MiB frames carried 1.5 to 2.5 GB/s.
+
+**The provider.** rustls 0.23.48 deprecates its `ring` provider, for one reason: it has no post-quantum key exchange. We keep it.
+The other provider, `aws-lc-rs`, was not built or measured. `ring` also serves the mesh's cipher and the digests of secrets, and the second is in a crate that
+the MPI library depends on. So a change brings either two libraries of cryptography, or a much larger C library into that build and the portable wheel.
+The price of staying is that someone who records a cluster's traffic today could read it with a quantum computer. Change when that matters to a user, or rustls removes the provider.

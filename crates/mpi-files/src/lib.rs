@@ -17,6 +17,9 @@
 mod calls;
 mod descriptors;
 mod exports;
+#[cfg(any(test, fuzzing))]
+#[path = "tests/fuzzing.rs"]
+pub mod fuzzing;
 mod inputs;
 mod merging;
 #[cfg(target_arch = "x86_64")]

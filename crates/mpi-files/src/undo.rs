@@ -77,7 +77,7 @@ type Histories = BTreeMap<(PathBuf, u64), History>;
 
 /// The earliest note of each thing in some periods.
 #[derive(Default)]
-struct Notes {
+pub struct Notes {
     /// Each with its store.
     names: BTreeMap<PathBuf, (PathBuf, Original)>,
     inputs: BTreeMap<PathBuf, Version>,
@@ -85,7 +85,7 @@ struct Notes {
 }
 
 impl Notes {
-    fn add_period(&mut self, folder: &Path) -> Result<()> {
+    pub fn add_period(&mut self, folder: &Path) -> Result<()> {
         for (_, place) in entries(folder, "input")? {
             // An earlier period's output is no input.
             if let Some((path, version)) = read_note(&place)?
@@ -120,8 +120,8 @@ impl Notes {
         }
         for ([inode, machine, pid], _) in entries(folder, "writer")? {
             let is_gone = |pid| test_kill_process(pid) == Err(Errno::SRCH);
-            let has_ended =
-                machine == this_machine && Pid::from_raw(pid as i32).is_some_and(is_gone);
+            let pid = pid.try_into().ok().and_then(Pid::from_raw);
+            let has_ended = machine == this_machine && pid.is_some_and(is_gone);
             let history = self.files.entry((root.into(), inode)).or_default();
             history.is_changed = true;
             history.needs_copy |= !has_ended;
@@ -217,7 +217,7 @@ impl Undo<'_> {
         let is_whole = len >= kept.len || cut_off.all(|it| history.blocks.contains_key(&it));
         ensure!(is_whole, "something other than the ranks has shortened it");
         for (index, block) in &history.blocks {
-            file.seek(SeekFrom::Start(index * BLOCK_BYTES))?;
+            file.seek(SeekFrom::Start(index.saturating_mul(BLOCK_BYTES)))?;
             io::copy(&mut File::open(block)?, &mut file)?;
         }
         file.set_len(kept.len)?;

@@ -8,10 +8,14 @@
 mod driver;
 mod exports;
 mod failure;
+#[cfg(any(test, fuzzing))]
+#[path = "tests/fuzzing.rs"]
+pub mod fuzzing;
 mod host;
 mod kernel;
 mod output;
 mod pace;
+mod packets;
 mod process;
 mod reference;
 mod relay;

@@ -16,6 +16,7 @@ use stencil_mpi_rank::shared::{Header, IMAGE_FD, Order, Report, SEGMENT_FD, VARI
 use crate::failure::{Cause, Failure};
 use crate::host::{Host, memory_file};
 use crate::output::Streams;
+use crate::packets::take_sent;
 use crate::{Program, spawn};
 
 /// How often a rank that is starting or saving is looked at.
@@ -111,9 +112,8 @@ impl Process {
         let Some(child) = &mut self.child else { return Ok(()) };
         let status = if checks_exit { child.try_wait()? } else { None };
         let segment = self.host.segment();
-        let (outbox, slot) = (segment.outbox(self.rank), segment.slot(self.rank));
-        packets.resize(outbox.available(), 0);
-        outbox.pop(packets);
+        let slot = segment.slot(self.rank);
+        take_sent(segment, self.rank, packets).inspect_err(|_| packets.clear())?;
         if let Some((header, packet)) = Header::packets(packets).last()
             && let Some(report @ (Report::Failed | Report::Unlike)) = Report::of(&header)
         {

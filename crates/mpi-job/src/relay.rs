@@ -13,7 +13,7 @@ use stencil_mpi_rank::shared::{Header, Order, Report, Round, Segment};
 
 use crate::failure::{Cause, Failure};
 use crate::process::Process;
-use crate::spawn;
+use crate::{packets, spawn};
 
 /// How often the relay looks for ranks that have exited, and for the end of the attempt.
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
@@ -136,7 +136,7 @@ impl<'a> Relay<'a> {
                     return Err(String::from("its attempt has ended").into());
                 }
             }
-            let has_worked = self.serve_ranks(round, is_check_due)? | self.serve_mesh();
+            let has_worked = self.serve_ranks(round, is_check_due)? | self.serve_mesh()?;
             let is_over = self.reports.get(&round).is_some_and(|it| it.len() == self.workers.len());
             if is_over && self.failed_at.is_none() {
                 return Ok(self.reports.remove(&round).unwrap_or_default());
@@ -208,9 +208,9 @@ impl<'a> Relay<'a> {
     }
 
     /// Sends and receives frames. Returns whether a packet was delivered.
-    fn serve_mesh(&mut self) -> bool {
+    pub fn serve_mesh(&mut self) -> Result<bool, Failure> {
         let Some(peers) = self.peers.as_mut().filter(|_| !self.outgoing.is_empty()) else {
-            return false;
+            return Ok(false);
         };
         for (&worker, frame) in self.outgoing.iter_mut().filter(|(_, frame)| !frame.is_empty()) {
             peers.send(worker, frame);
@@ -218,6 +218,7 @@ impl<'a> Relay<'a> {
         }
         let mut frames = std::mem::take(&mut self.frames);
         peers.receive(&mut frames);
+        frames.iter().try_for_each(|frame| packets::check(self.segment, frame, true))?;
         let (mut backlogs, mut has_worked) = (std::mem::take(&mut self.backlogs), false);
         backlogs.retain(|_, backlog| {
             while backlog.pop_front_if(|packet| self.deliver(packet)).is_some() {
@@ -233,7 +234,7 @@ impl<'a> Relay<'a> {
         }
         frames.clear();
         (self.backlogs, self.frames) = (backlogs, frames);
-        has_worked
+        Ok(has_worked)
     }
 
     /// Gives a packet to the local ranks that it concerns, unless its ring is full.

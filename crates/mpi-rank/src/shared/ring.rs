@@ -29,11 +29,16 @@ impl<'a> Ring<'a> {
         Self { positions, data, capacity }
     }
 
+    /// The most that it holds, unless something has overwritten its positions.
+    pub fn capacity(&self) -> usize {
+        self.capacity
+    }
+
     /// Whether the writer can add `len` bytes.
     pub fn has_room(&self, len: usize) -> bool {
         let Positions { written, seen_read, read, .. } = self.positions;
-        let end = written.load(Ordering::Relaxed) + len;
-        let fits = || end - seen_read.load(Ordering::Relaxed) <= self.capacity;
+        let end = written.load(Ordering::Relaxed).wrapping_add(len);
+        let fits = || end.wrapping_sub(seen_read.load(Ordering::Relaxed)) <= self.capacity;
         fits() || {
             seen_read.store(read.load(Ordering::Acquire), Ordering::Relaxed);
             fits()
@@ -53,7 +58,7 @@ impl<'a> Ring<'a> {
                 self.data.add(start).copy_from_nonoverlapping(part.as_ptr(), first);
                 self.data.copy_from_nonoverlapping(part[first..].as_ptr(), part.len() - first);
             }
-            at += part.len();
+            at = at.wrapping_add(part.len());
         }
         self.positions.written.store(at, Ordering::Release);
         true
@@ -62,7 +67,7 @@ impl<'a> Ring<'a> {
     /// How many bytes the reader can take.
     pub fn available(&self) -> usize {
         let Positions { written, read, .. } = self.positions;
-        written.load(Ordering::Acquire) - read.load(Ordering::Relaxed)
+        written.load(Ordering::Acquire).wrapping_sub(read.load(Ordering::Relaxed))
     }
 
     /// Fills as much of `into` as it can, and returns how much that is.
@@ -76,7 +81,7 @@ impl<'a> Ring<'a> {
                 self.data.add(start).copy_to_nonoverlapping(into.as_mut_ptr(), first);
                 self.data.copy_to_nonoverlapping(into[first..].as_mut_ptr(), len - first);
             }
-            self.positions.read.store(at + len, Ordering::Release);
+            self.positions.read.store(at.wrapping_add(len), Ordering::Release);
         }
         len
     }
