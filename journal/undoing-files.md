@@ -34,15 +34,62 @@ The audit's seed 33201 gave a wrong answer. A machine was paused for six seconds
 replay updated a C kernel's tally in a file. The old worker then woke, and updated it again before it had heard
 from the leader. NumPy with that one update doubled gave all 633 lines of the wrong answer.
 
-The contract excuses a paused worker that finishes a write. But nothing stopped one from beginning new writes, in
-that task or in the next ones. Now each change first lists the store, and is refused if a later attempt has left
-its name there. The check is repeated after a copy, since syncing that takes most of such a task's time.
+The first fix listed the store before each change, and refused it if a later attempt had left its name there. That left
+three gaps, and `test_woken_workers.py` got a wrong answer or a false refusal from each: a file that was open or mapped already, or a pause
+between the check and the call; a replay that had changed nothing yet; and a job that had ended, whose store was gone.
+It also compared attempts' numbers, although a second `recover` from an older log can draw a lower one.
 
-The record does not say where the worker was paused, so this may not have saved that run. A pause between the
-check and the file's closing still lets a write through. [MPI ranks](mpi-files.md) have a fence with no such gap,
-which needs every path to go through a link, and open files to be replaced by copies. Kernels should get the same.
+### Who may open a gate
 
-An independent check found two more gaps. A worker that wakes after the job has ended finds no store, and overwrote a
-finished result in a test. And nothing stops it until the replay has touched that file system. It also noted, by reading, that a second
-`recover` from an older log can draw a lower attempt, whose changes are then refused with advice about disk space.
-A lease would close both gaps: each change would wait until its worker had lately heard from the leader. That is not built.
+[MPI ranks](mpi-files.md#fencing) make each change through a *gate*: a link to `/`, which the next attempt removes.
+Their driver makes the folder for it, so no rank can make it again. Tasks may write on any file system, and nobody knows which beforehand.
+
+| Option | Verdict |
+|---|---|
+| The driver makes the folder, as for MPI | It needs a folder that all machines share, and every job would pay for it |
+| Keep a mark of each ended job | The marks could never be deleted, and a replay that only reads would have to write one |
+| A lease from the leader | It trusts a clock, which a suspended machine stops, and a pause can still follow the check |
+| Log each store, and have each new attempt close its gates | One question for each attempt would do, but it changes the log's format |
+| Each task opens its own gate, and then asks the leader | Chosen. Only this was built |
+
+### The rule
+
+1. Before its first change on a file system, a task makes a gate with a random name. It then asks the leader whether its
+   attempt is current, and a quorum confirms the answer. So a gate that is used was there before the next attempt began.
+2. Before its first use of a file system, a task lists the other attempts' gates. If there are any, it asks the same
+   question, and then removes them. Whoever is current after the listing may do so, so attempts need no order.
+3. Every change goes through the gate: the kernel's, its programs', and those that copy and restore files.
+4. A copy is marked while its file is being changed. Such a file is put back as a new one, so that an old descriptor or
+   mapping reaches nothing. Any other is still rewritten in place, which keeps its hard links.
+
+A task that has been told yes was still running rightly, so the replay comes to the same file system and closes its gate. One
+question for each attempt would not do: a lost task could read the replay's files, and go on to a place that the replay never visits.
+
+A task that is told no goes on with private copies. Failing its calls was the first plan. But a worker that survives a
+rollback also has such tasks, and a kernel that does not check `fopen` would crash it, and cause the next rollback.
+Restarting workers whose kernels had seen private copies was dropped for the same reason. Instead, kernels that a later
+attempt already shares open the real logs, since they may keep them open.
+
+A static program passes no gate. A lost task may not start one, and a task that declares its outputs holds a lock, for which
+the replay waits. Restores had one lock for all attempts, which a paused worker would have held for ever. Each now has its own.
+
+### The cost
+
+These are microseconds to open a file, write a byte unless it reads, and close it, once in each task. Each is the median of 318 tasks,
+in two runs of a development build with three local machines. The cores were idle, on a host at a load of about 100.
+
+| Mode | Before | With the fence |
+|---|---|---|
+| `r` | 107, 126 | 116, 124 |
+| `w` | 650, 706 | 2,029, 2,149 |
+| `a` | 239, 320 | 1,621, 1,825 |
+
+A worker's waiting tasks share one question, and the leader's questions share one round of its quorum. Such tasks wait while
+there is no leader. No more than a few workers were tried. A task that uses no file runs no new code.
+
+### What remains
+
+- If a job is cancelled or fails, no replay follows. A task that was changing files then can finish, whenever it wakes.
+- A log that is open stays so, and may get lines twice.
+- Permissions and times are neither put back nor fenced. Nor is what a library does while it is loaded, or a file that a repeated set-up call has made and still has open.
+- A call that has passed the gate cannot be stopped, such as one on its way to a file server. A client may also have the link in its cache, if it is paused just after the check. No network file system was tried.

@@ -22,7 +22,10 @@ use stencil_model::{
     CHECKSUM_KERNEL, Kernel, KernelError, KernelLoader, KernelSource, KernelSpec, Registry, Schema,
 };
 
-pub use files::{FileRequest, KeptFiles, delete_copies, list_copies_in, store_of_marks};
+pub use files::{
+    AttemptCheck, FileRequest, KeptFiles, check_attempts_with, delete_copies, list_copies_in,
+    store_of_marks,
+};
 pub use native::{Bundle, DriverContext, NativeConfig, SetupCall, instruction_levels};
 pub use platform::Platform;
 pub use signature::{Argument, Signature};
@@ -139,8 +142,8 @@ impl KernelLoader for Loader {
         self.libraries.close();
     }
 
-    fn survives_rollback(&self) -> bool {
-        !self.files.has_changes_to_undo()
+    fn survives_rollback(&self, attempt: u32) -> bool {
+        self.files.survives_rollback(attempt)
     }
 
     fn forget(&self, job: u64) {

@@ -236,7 +236,7 @@ pub trait KernelLoader: Send + Sync {
 
     /// Whether that state can serve the job's next attempt. It cannot if a rollback will undo changes
     /// to files, which a kernel's cache may remember having made.
-    fn survives_rollback(&self) -> bool {
+    fn survives_rollback(&self, _attempt: u32) -> bool {
         true
     }
 

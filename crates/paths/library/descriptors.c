@@ -65,8 +65,12 @@ static bool is_current(int file, const struct descriptor *it) {
            status.st_ino == it->inode && status.st_nlink;
 }
 
-// Makes a descriptor lead to the same place in another file.
-static bool reopen(int file, const char *path) {
+// Makes a descriptor lead to the same place in the file at `path`.
+static bool reopen(int file, const struct descriptor *it, const char *path) {
+    // A gate leads to the same file, and to open that again would release its locks.
+    struct stat status;
+    if (syscall(SYS_newfstatat, AT_FDCWD, path, &status, 0)) return false;
+    if (status.st_dev == it->device && status.st_ino == it->inode) return true;
     long other = syscall(SYS_openat, AT_FDCWD, path, syscall(SYS_fcntl, file, F_GETFL) | O_CLOEXEC);
     if (other < 0) return false;
     syscall(SYS_lseek, other, syscall(SYS_lseek, file, 0L, SEEK_CUR), SEEK_SET);
@@ -80,7 +84,7 @@ __attribute__((noinline)) static bool note_update(int file, struct descriptor *i
     const char *path = own.text;
     if (!observer_address() || !is_current(file, it) || !path_of_descriptor(file, &own)) return true;
     if (!note(UPDATE, AT_FDCWD, &path, &room)) return false;
-    if (path != own.text && !reopen(file, path)) return false;
+    if (path != own.text && !reopen(file, it, path)) return false;
     bool is_unread = it->is_unread;
     track(file, WRITTEN);
     it->is_unread = is_unread;

@@ -8,6 +8,7 @@
 //! or [`Observer::observe_thread`]. The programs that it then starts report to the same observer.
 
 mod exemptions;
+mod gate;
 mod library;
 mod observer;
 pub mod stores;
@@ -15,6 +16,7 @@ mod versions;
 mod wire;
 
 pub use exemptions::{is_exempt, resolve};
+pub use gate::Gate;
 pub use library::{
     attach, newest_log, preload, report_open_files, report_to, send, set_paused, stop_reporting,
 };

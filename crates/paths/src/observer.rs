@@ -3,7 +3,7 @@
 use std::ffi::CString;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::path::{Component, Path};
+use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -125,31 +125,34 @@ fn answer(connection: &OwnedFd, room: &mut [u8], handler: &mut dyn Handler) -> i
     }
     let pid = peer.pid.as_raw_nonzero().get().unsigned_abs();
     let (len, _) = retry_on_intr(|| net::recv(connection, &mut *room, RecvFlags::empty()))?;
+    let mut given = PathBuf::new();
     let answer = match Message::decode(&room[..len]) {
-        Some(Message::Call(call)) => decide(&call, pid, handler),
+        Some(Message::Call(call)) => {
+            given = call.start.join(call.path);
+            decide(&call, &given, pid, handler)
+        }
         Some(Message::Notice(notice)) => match (handler.on_notice(notice, pid), notice) {
             (false, Notice::Message(_)) => Answer::Deny(Errno::NOMSG.raw_os_error()),
             _ => Answer::Proceed,
         },
         None => Answer::Proceed,
     };
-    retry_on_intr(|| net::send(connection, &answer.encode(), SendFlags::NOSIGNAL))?;
+    retry_on_intr(|| net::send(connection, &answer.encode(&given), SendFlags::NOSIGNAL))?;
     Ok(())
 }
 
-fn decide(call: &RawCall<'_>, pid: u32, handler: &mut dyn Handler) -> Answer {
+fn decide(call: &RawCall<'_>, given: &Path, pid: u32, handler: &mut dyn Handler) -> Answer {
     let &RawCall { access, follows_link, working_directory, start, path } = call;
     if start == working_directory && start.starts_with("/proc") {
         handler.on_notice(Notice::Lost(path), pid);
     }
     let is_ignored = |it: &Path| access != Access::Run && is_exempt(it, working_directory);
-    let given = start.join(path);
     // A cache in the home folder stays exempt if it is a link to another disk.
     let is_plain = !given.components().any(|it| it == Component::ParentDir);
-    if !given.is_absolute() || (is_plain && is_ignored(&given)) {
+    if !given.is_absolute() || (is_plain && is_ignored(given)) {
         return Answer::Proceed;
     }
-    let mut path = resolve(&given);
+    let mut path = resolve(given);
     if path != given {
         // The call also depends on each link among its folders, which the handler may put back.
         let folders = Vec::from_iter(given.ancestors().skip(1));
@@ -157,7 +160,7 @@ fn decide(call: &RawCall<'_>, pid: u32, handler: &mut dyn Handler) -> Answer {
         for path in links.filter(|it| !is_exempt(it, working_directory)) {
             handler.on_call(&Call { access: Access::Look, path, pid });
         }
-        path = resolve(&given);
+        path = resolve(given);
     }
     // The caller's own path cannot lead through a link that lies where the handler has sent it.
     let mut is_diverted = false;
@@ -170,7 +173,8 @@ fn decide(call: &RawCall<'_>, pid: u32, handler: &mut dyn Handler) -> Answer {
             false => handler.on_call(&Call { access, path: path.clone(), pid }),
         };
         let place = match &answer {
-            Answer::Deny(_) => return answer,
+            Answer::Through(gate) if is_diverted => return Answer::Redirect(gate.to(&path)),
+            Answer::Deny(_) | Answer::Through(_) => return answer,
             Answer::Redirect(other) if resolve(other) != *other => {
                 (path, is_diverted) = (resolve(other), true);
                 continue;

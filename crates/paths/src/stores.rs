@@ -1,6 +1,7 @@
 //! Where Stencil keeps the hidden folders from which it undoes changes to files.
 
 use std::fs;
+use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -34,4 +35,35 @@ pub fn is_trusted(store: &Path) -> bool {
 /// Whether a resolved path's folder exists, and has not become a link to another.
 pub fn is_in_folder(path: &Path) -> bool {
     path.parent().is_some_and(|folder| folder.canonicalize().is_ok_and(|it| it == folder))
+}
+
+/// The entries `KIND-NUMBER-…` of a folder, in order: the numbers in each name, with 0 for any that
+/// it lacks, and its whole path.
+pub fn entries(folder: &Path, kind: &str) -> io::Result<Vec<([u64; 3], PathBuf)>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let name = entry?.file_name();
+        let mut words = name.to_str().unwrap_or_default().split('-');
+        if words.next() == Some(kind) {
+            let numbers =
+                [(); 3].map(|()| words.next().and_then(|it| it.parse().ok()).unwrap_or(0));
+            found.push((numbers, folder.join(name)));
+        }
+    }
+    found.sort_unstable();
+    Ok(found)
+}
+
+/// Counts one kind of error as a success.
+pub fn unless(kind: ErrorKind, result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == kind { Ok(()) } else { Err(error) })
+}
+
+/// Tells a path that leads nowhere from other failures.
+pub fn if_there<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
+        Err(it) if it.raw_os_error() == Some(rustix::io::Errno::LOOP.raw_os_error()) => Ok(None),
+        other => other.map(Some),
+    }
 }

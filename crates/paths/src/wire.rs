@@ -4,6 +4,11 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use crate::gate::Gate;
+
+/// The library's room for a path and its final zero.
+const PATH_BYTES_MAX: usize = 4096;
+
 /// What a call is about to do with a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Access {
@@ -57,14 +62,21 @@ pub enum Answer {
     Deny(i32),
     /// It goes on with this absolute path in place of its own.
     Redirect(PathBuf),
+    /// It goes on through this gate, and so fails if that has been closed by then.
+    Through(Gate),
 }
 
 impl Answer {
-    pub(crate) fn encode(&self) -> Vec<u8> {
+    /// The answer to a call whose path, made absolute, is `given`.
+    pub(crate) fn encode(&self, given: &Path) -> Vec<u8> {
         let (error, path) = match self {
             Self::Proceed => (0, &[][..]),
             Self::Deny(error) => (*error, &[][..]),
+            Self::Redirect(path) if path.as_os_str().len() >= PATH_BYTES_MAX => {
+                (rustix::io::Errno::NAMETOOLONG.raw_os_error(), &[][..])
+            }
             Self::Redirect(path) => (0, path.as_os_str().as_bytes()),
+            Self::Through(gate) => return Self::Redirect(gate.to(given)).encode(given),
         };
         [&error.to_ne_bytes(), path, &[0]].concat()
     }

@@ -95,3 +95,28 @@ fn a_leader_that_saw_the_job_begin_has_nothing_to_doubt() {
     world.run(TICK_MS);
     assert!(granted(&world) > 16, "{} blocks are granted", granted(&world));
 }
+
+#[test]
+fn only_a_leader_with_a_quorum_says_that_an_attempt_is_current() {
+    use stencil_protocol::worker::{FromWorker, ToWorker};
+
+    let (mut world, mut driver) = running(3, |_| {});
+    let state = world.controller.snapshot();
+    let job = state.live.values().next().unwrap();
+    let ask = |world: &mut World, machine, attempt| {
+        world.sent.clear();
+        world.worker_says(machine, FromWorker::IsCurrent(job.incarnation, attempt));
+        world.settle();
+        world.sent.iter().find_map(|(_, message)| match message {
+            ToWorker::IsCurrent(answer) => Some(*answer),
+            _ => None,
+        })
+    };
+    assert_eq!(ask(&mut world, 0, job.attempt), Some(true));
+    assert_eq!(ask(&mut world, 0, job.attempt.next()), Some(false));
+    world.has_quorum = false;
+    assert_eq!(ask(&mut world, 0, job.attempt), None);
+    world.has_quorum = true;
+    driver.finish(&mut world);
+    assert_eq!(ask(&mut world, 1, job.attempt), Some(false));
+}

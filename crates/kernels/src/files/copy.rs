@@ -9,6 +9,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use stencil_model::Serial;
+use stencil_paths::Gate;
 use tempfile::NamedTempFile;
 
 #[derive(Serialize, Deserialize)]
@@ -75,8 +76,14 @@ impl Copy {
 
     /// Gives the copy at `place` the time of its file as a task has left it, or none while a task
     /// is changing the file.
-    pub fn set_time(place: &Path, time: Option<SystemTime>) {
-        _ = File::open(place).and_then(|it| it.set_modified(time.unwrap_or(UNIX_EPOCH)));
+    pub fn set_time(place: &Path, time: Option<SystemTime>) -> io::Result<()> {
+        File::open(place)?.set_modified(time.unwrap_or(UNIX_EPOCH))
+    }
+
+    /// Whether a task or a rollback has begun to change the file and has not ended. If its process
+    /// lives, that may have the file open.
+    pub fn has_writer(&self) -> bool {
+        self.place.metadata().and_then(|it| it.modified()).ok().is_none_or(|it| it == UNIX_EPOCH)
     }
 
     pub fn path(&self) -> &Path {
@@ -91,24 +98,31 @@ impl Copy {
         times.is_some_and(|(left, now)| left != UNIX_EPOCH && left != now)
     }
 
-    pub fn put_back(&self) -> io::Result<()> {
-        let (path, original) = (self.path(), &self.trailer.original);
-        let (folder, now) = (path.parent().unwrap_or(path), path.symlink_metadata().ok());
-        // The same file is rewritten in place, so that its other names and its readers follow. Any
-        // other may be a hard link to a file that no task has changed.
-        let inode_now = now.as_ref().filter(|it| it.is_file()).map(|it| it.ino());
-        let is_reused = matches!(*original, Original::File { inode, .. } if inode_now == Some(inode))
-            && rustix::fs::access(path, rustix::fs::Access::WRITE_OK).is_ok();
+    /// If the file `has_writer`, it is replaced by another, so that late writes reach one with no name.
+    pub fn put_back(&self, gate: &Gate, has_writer: bool) -> io::Result<()> {
+        let (real, original) = (self.path(), &self.trailer.original);
+        let (folder, now) = (real.parent().unwrap_or(real), real.symlink_metadata().ok());
+        let path = &gate.to(real);
+        // The same file is otherwise rewritten in place, so that its other names and its readers
+        // follow. Any other may be a hard link to a file that no task has changed.
+        let same = now.as_ref().filter(|it| {
+            it.is_file() && matches!(*original, Original::File { inode, .. } if inode == it.ino())
+        });
+        if has_writer && same.is_some_and(|it| it.nlink() > 1) {
+            return Err(unfenceable(real, "has other hard links"));
+        }
+        let is_reused = same.is_some() && !has_writer && is_writable(real);
         if !is_reused && now.is_some_and(|it| !it.is_dir()) {
             fs::remove_file(path)?;
         }
         if !matches!(original, Original::Absent) {
-            fs::create_dir_all(folder)?;
+            gate.make_folders(folder, 0o777)?;
         }
         // Only an owner may set permissions, or the time by which a huge file is known.
         match *original {
             Original::Absent => Ok(()),
-            Original::Folder { mode } => fs::create_dir_all(path)
+            Original::Folder { mode } => gate
+                .make_folders(real, 0o777)
                 .map(|()| _ = fs::set_permissions(path, Permissions::from_mode(mode))),
             Original::Link(ref target) => symlink(target, path),
             Original::File { len, mode, modified, .. } => {
@@ -121,12 +135,25 @@ impl Copy {
                 if is_reused || path.is_dir() {
                     return fill(&File::create(path)?);
                 }
-                let draft = NamedTempFile::with_prefix_in(".stencil-draft-", folder)?;
+                let draft = NamedTempFile::with_prefix_in(".stencil-draft-", gate.to(folder))?;
                 fill(draft.as_file())?;
                 publish(draft, path).map(drop)
             }
         }
     }
+}
+
+pub fn is_writable(path: &Path) -> bool {
+    rustix::fs::access(path, rustix::fs::Access::WRITE_OK).is_ok()
+}
+
+/// The refusal of a file that cannot be replaced by a copy, for the reason `why`.
+pub fn unfenceable(path: &Path, why: &str) -> io::Error {
+    super::fence::refusal(format!(
+        "it changes `{}` in place, but that file {why}, so a rollback cannot take it from a lost \
+         worker that still has it open; use a copy of the file, in a folder that you can write",
+        path.display()
+    ))
 }
 
 fn is_failure_of_disk(error: &io::Error) -> bool {

@@ -9,8 +9,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use parking_lot::Mutex;
 use stencil_model::files::{FileChange, FileUse, Lineage, Version};
 use stencil_model::{PartitionId, Task};
-use stencil_paths::{Access, Versions};
+use stencil_paths::{Access, Answer, Versions};
 
+use super::copy::is_writable;
+use super::fence::AttemptCheck;
 use super::overlay::Originals;
 use super::undo::Undo;
 
@@ -23,11 +25,16 @@ pub struct JobFiles {
     /// The folders in which libraries keep caches. They are exempt.
     caches: Mutex<BTreeSet<PathBuf>>,
     has_changes_to_undo: AtomicBool,
+    /// The latest attempt for which a rollback has kept the job's kernels.
+    kept_for: Mutex<Option<u32>>,
 }
 
 impl JobFiles {
-    pub fn has_changes_to_undo(&self) -> bool {
-        self.has_changes_to_undo.load(Relaxed)
+    /// Whether the job's kernels can serve this next attempt, as they then will.
+    pub fn survives_rollback(&self, attempt: u32) -> bool {
+        let mut kept_for = self.kept_for.lock();
+        *kept_for = (!self.has_changes_to_undo.load(Relaxed)).then_some(attempt);
+        kept_for.is_some()
     }
 
     pub fn is_log(&self, path: &Path) -> bool {
@@ -40,9 +47,14 @@ impl JobFiles {
 pub struct Context {
     job: Arc<JobFiles>,
     undo: Option<Undo>,
+    check: Option<AttemptCheck>,
 }
 
 impl Context {
+    pub fn new(check: Option<AttemptCheck>) -> Self {
+        Self { check, ..Self::default() }
+    }
+
     pub fn begin_task(&mut self, job: &Arc<JobFiles>, lineage: Option<Lineage>) {
         // Cloning for every task would have all the cores write to one reference count.
         if !Arc::ptr_eq(&self.job, job) {
@@ -50,12 +62,49 @@ impl Context {
         }
         match (&mut self.undo, lineage) {
             (Some(undo), Some(lineage)) if undo.is_unused() => undo.lineage = lineage,
-            _ => self.undo = lineage.map(Undo::new),
+            _ => self.undo = lineage.map(|it| Undo::new(it, self.check.clone())),
         }
     }
 
     pub fn without_undo(&self) -> Self {
-        Self { job: self.job.clone(), undo: None }
+        Self { job: self.job.clone(), undo: None, check: None }
+    }
+
+    /// Lets a change go on, in such a way that it fails if a later attempt has come to the file.
+    pub fn allow_change(&mut self, access: Access, path: &Path) -> io::Result<Answer> {
+        let Some(undo) = &mut self.undo else { return Ok(Answer::Proceed) };
+        // This spares `mkdir -p` a gate on every file system along its way.
+        if access == Access::MakeFolder && is_there(path) {
+            return Ok(Answer::Deny(libc::EEXIST));
+        }
+        let Some(gate) = undo.gate(path)? else { return Ok(Answer::Proceed) };
+        // If it is closed already, the call is better diverted than left to fail.
+        gate.check().map(|()| Answer::Through(gate))
+    }
+
+    pub fn hold(&mut self, path: &Path) -> io::Result<()> {
+        self.undo.iter_mut().try_for_each(|undo| undo.hold(path))
+    }
+
+    /// Whether the task's attempt is known to be over.
+    pub fn is_lost(&self) -> bool {
+        self.undo.as_ref().is_some_and(|it| it.fence.is_lost())
+    }
+
+    /// Asks the leader whether the task's attempt is over.
+    pub fn ask_if_lost(&mut self) -> bool {
+        self.undo.as_mut().is_some_and(|it| it.fence.confirm(it.lineage).is_err())
+    }
+
+    /// Keeps the kernels of a lost task from serving a later attempt. Returns false if they do already.
+    pub fn retire_kernels(&self) -> bool {
+        let kept_for = self.job.kept_for.lock();
+        self.job.has_changes_to_undo.store(true, Relaxed);
+        kept_for.is_none() || *kept_for == self.undo.as_ref().map(|it| it.lineage.attempt)
+    }
+
+    pub fn close_gates(&mut self) {
+        self.undo.iter_mut().for_each(|it| it.fence.close_own());
     }
 
     pub fn versions(&self) -> &Versions {
@@ -193,7 +242,7 @@ impl Ledger {
     }
 
     fn enter(&mut self, access: Access, path: &Path, context: &mut Context) -> io::Result<()> {
-        let Context { job, undo } = context;
+        let Context { job, undo, .. } = context;
         let entry = self.entries.entry(path.into()).or_insert_with(|| {
             let original = job.versions.of(path, Access::Look);
             Entry {
@@ -230,7 +279,7 @@ impl Ledger {
             }
         }
         if effect >= Effect::Appended && effect > entry.effect {
-            undo.iter_mut().for_each(|undo| undo.set_changing(path, true));
+            undo.iter_mut().try_for_each(|undo| undo.begin_change(path))?;
         }
         entry.effect = entry.effect.max(effect);
         Ok(())
@@ -281,7 +330,7 @@ impl Ledger {
             if entry.has_made_copy && matches!(change, None | Some(FileChange::Temporary)) {
                 context.undo.iter_mut().for_each(|undo| undo.discard(&path));
             } else if entry.effect >= Effect::Appended {
-                context.undo.iter_mut().for_each(|undo| undo.set_changing(&path, false));
+                context.undo.iter_mut().for_each(|undo| undo.end_change(&path));
             }
             let temporary = all.last().filter(|it| it.change == Some(FileChange::Temporary));
             let is_inside_temporary = temporary.is_some_and(|it| path.starts_with(&it.path));
@@ -321,7 +370,6 @@ impl Entry {
 
 /// Whether the call is sure to fail, and so shows only that nothing is there.
 fn is_futile(access: Access, path: &Path) -> bool {
-    let is_writable = |folder| rustix::fs::access(folder, rustix::fs::Access::WRITE_OK).is_ok();
     match access {
         Access::MoveAway | Access::Remove => !is_there(path),
         Access::Replace => !is_there(path) && !path.parent().is_some_and(is_writable),

@@ -5,6 +5,7 @@
 //! thread's Python host and their programs all report to it, and a [monitor] answers them.
 
 mod copy;
+mod fence;
 mod kept;
 mod ledger;
 mod monitor;
@@ -17,6 +18,7 @@ mod stores;
 pub(crate) mod thread;
 mod undo;
 
+pub use self::fence::AttemptCheck;
 pub use self::kept::KeptFiles;
 pub(crate) use self::ledger::JobFiles;
 pub(crate) use self::monitor::Occasion;
@@ -24,3 +26,4 @@ pub(crate) use self::observed::Observed;
 pub use self::request::FileRequest;
 pub(crate) use self::stores::forget_copies;
 pub use self::stores::{delete_copies, list_copies_in, store_of_marks};
+pub use self::thread::check_attempts_with;

@@ -11,6 +11,7 @@ use stencil_model::files::Lineage;
 use stencil_model::{KernelError, Schema};
 use stencil_paths::{Access, Answer, Call, Notice};
 
+use super::fence::{AttemptCheck, as_refusal};
 use super::kept::KeptFiles;
 use super::ledger::{Context, JobFiles, Ledger, Noted};
 use super::overlay::{Originals, Overlay};
@@ -65,6 +66,10 @@ pub struct Monitor {
     /// The private copies of the muted instance that is running.
     muted: Option<Overlay>,
     muted_refusal: Option<String>,
+    /// The private copies of a task whose attempt is over. To fail its calls could crash the worker.
+    lost: Overlay,
+    /// Whether the task has declared changes that the library cannot see, and so cannot fence.
+    has_unseen_changes: bool,
     /// What stands for the logs, while a task of a ghost zone runs.
     private_logs: Option<Overlay>,
     originals: Option<Originals>,
@@ -73,6 +78,10 @@ pub struct Monitor {
 }
 
 impl Monitor {
+    pub fn new(check: Option<AttemptCheck>) -> Self {
+        Self { context: Context::new(check), ..Self::default() }
+    }
+
     /// Runs `action` as a task, during which this thread's own calls are not observed. Then judges
     /// it, and returns what it has used.
     pub fn run_task<T>(
@@ -118,14 +127,45 @@ impl Monitor {
         if access == Access::Append {
             self.context.add_log(path);
         }
-        self.answer(access, path).unwrap_or_else(|error| {
-            self.refuse(format!(
-                "`{}` cannot be copied or put back ({error}), as it must be for a task that may run \
-                 again; free some space on its disk, or use `job.output`",
-                path.display()
-            ));
+        self.answer_unless_lost(access, path).unwrap_or_else(|error| {
+            self.refuse(as_refusal(&error).unwrap_or_else(|| {
+                format!(
+                    "`{}` cannot be copied or put back ({error}), as it must be for a task that may \
+                     run again; free some space on its disk, or use `job.output`",
+                    path.display()
+                )
+            }));
             Answer::Deny(error.raw_os_error().unwrap_or(libc::EIO))
         })
+    }
+
+    fn answer_unless_lost(&mut self, access: Access, path: &Path) -> std::io::Result<Answer> {
+        if !self.context.is_lost() {
+            let answer = self.answer_through_gate(access, path);
+            if answer.is_ok() || !self.context.ask_if_lost() {
+                return answer;
+            }
+            tracing::info!(path = %path.display(), "fenced a task whose attempt is over");
+        }
+        if self.has_unseen_changes && access == Access::Run {
+            return Ok(Answer::Deny(libc::ECANCELED));
+        }
+        // A kernel may keep a log open, and the later attempt's lines must reach the real one.
+        if access.is_change() && !self.context.retire_kernels() && access == Access::Append {
+            return self.lost.answer(Access::Look, path, None);
+        }
+        self.lost.answer(access, path, None)
+    }
+
+    fn answer_through_gate(&mut self, access: Access, path: &Path) -> std::io::Result<Answer> {
+        let answer = self.answer(access, path)?;
+        if answer != Answer::Proceed || !access.is_change() {
+            return Ok(answer);
+        }
+        if self.has_unseen_changes {
+            self.context.hold(path)?;
+        }
+        self.context.allow_change(access, path)
     }
 
     fn answer(&mut self, access: Access, path: &Path) -> std::io::Result<Answer> {
@@ -182,6 +222,7 @@ impl Monitor {
         match request {
             FileRequest::Uses { paths, is_read_only } => {
                 self.programs.allow_static();
+                self.has_unseen_changes |= !is_read_only;
                 self.originals.iter_mut().for_each(Originals::give_up);
                 for path in paths.iter().map(Path::new) {
                     let path = path.canonicalize().unwrap_or_else(|_| stencil_paths::resolve(path));
@@ -333,6 +374,8 @@ impl Monitor {
         let of_programs = take(&mut self.programs).finish();
         let mut noted = take(&mut self.noted);
         noted.extend(take(&mut self.ledger).finish(&mut self.context));
+        self.context.close_gates();
+        (self.lost, self.has_unseen_changes) = Default::default();
         // A set-up call may choose a cache, and use it at once.
         noted.retain(|it| !self.context.is_in_cache(&it.path));
         (self.set_up, self.originals, self.muted_refusal, self.trial) = Default::default();

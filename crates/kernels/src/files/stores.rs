@@ -9,8 +9,9 @@ use std::os::unix::fs::{DirBuilderExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
+use stencil_paths::Gate;
 pub use stencil_paths::stores::name_for;
-use stencil_paths::stores::{is_trusted, outermost};
+use stencil_paths::stores::{entries, if_there, is_trusted, outermost};
 
 const PREFIX: &str = ".stencil-undo-";
 const LINKS: &str = "undo";
@@ -30,12 +31,28 @@ pub fn is_on_node() -> bool {
 /// Deletes the copies of tasks' files that a node has kept for the jobs that have ended.
 pub fn delete_copies(data_dir: &Path, has_ended: impl Fn(u64) -> bool) {
     for (link, store) in listed(data_dir) {
-        if job_of(&store).is_some_and(&has_ended)
-            && (fs::remove_dir_all(&store).is_ok() || !store.exists())
-        {
+        if job_of(&store).is_some_and(&has_ended) && (delete(&store).is_ok() || !store.exists()) {
             _ = fs::remove_file(link);
         }
     }
+}
+
+fn delete(store: &Path) -> io::Result<()> {
+    entries(store, "gates")?.iter().try_for_each(|(_, folder)| close_gates(folder))?;
+    fs::remove_dir_all(store)
+}
+
+/// Closes the gates of one attempt. Their folder goes last, so nobody takes them for closed too soon.
+/// It stays while it holds a [lock](super::fence::Fence::hold).
+pub fn close_gates(folder: &Path) -> io::Result<()> {
+    for link in if_there(folder.read_dir())?.into_iter().flatten() {
+        let link = link?;
+        if link.path().extension().is_none() {
+            Gate::at(link.path()).close()?;
+        }
+    }
+    _ = fs::remove_dir(folder);
+    Ok(())
 }
 
 /// Begins to delete this node's copies for a job, if it has any.

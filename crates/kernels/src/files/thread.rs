@@ -11,6 +11,7 @@ use stencil_model::files::Lineage;
 use stencil_model::{KernelError, Schema};
 use stencil_paths::{Answer, Call, Handler, Notice, Observer};
 
+use super::fence::AttemptCheck;
 use super::ledger::{JobFiles, Noted};
 use super::monitor::{Monitor, Occasion};
 use super::stores;
@@ -35,6 +36,12 @@ struct Observation {
 
 thread_local! {
     static OWN: RefCell<Option<Rc<Observation>>> = const { RefCell::new(None) };
+    static CHECK: RefCell<Option<AttemptCheck>> = const { RefCell::new(None) };
+}
+
+/// Has this thread's tasks pass `check` before they change files. Call it before the first task.
+pub fn check_attempts_with(check: AttemptCheck) {
+    CHECK.set(Some(check));
 }
 
 fn existing() -> Option<Rc<Observation>> {
@@ -43,7 +50,8 @@ fn existing() -> Option<Rc<Observation>> {
 }
 
 fn start() -> io::Result<Rc<Observation>> {
-    let monitor = Arc::<Mutex<Monitor>>::default();
+    let check = CHECK.try_with(|it| it.borrow().clone()).ok().flatten();
+    let monitor = Arc::new(Mutex::new(Monitor::new(check)));
     // A host outlives its killed worker by a moment, and no rollback could undo what it did then.
     let start = if stores::is_on_node() { Observer::start_required } else { Observer::start };
     let observer = start(Shared(monitor.clone()))?;

@@ -7,6 +7,8 @@
 //! ```text
 //! OUTERMOST_WRITABLE_FOLDER/.stencil-undo-JOB/CHECKPOINT-ATTEMPT/HASH_OF_PARENT/NAME
 //! ```
+//!
+//! Whatever is changed here goes through the task's [gate](super::fence), as the task's own calls do.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -16,9 +18,11 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use stencil_model::files::Lineage;
-use stencil_paths::stores::is_in_folder;
+use stencil_paths::Gate;
+use stencil_paths::stores::{is_in_folder, unless};
 
-use super::copy::{Copy, Original};
+use super::copy::{Copy, Original, is_writable, unfenceable};
+use super::fence::{AttemptCheck, Fence};
 use super::stores::{self, name_for};
 
 /// Begins the name of the mark that an attempt leaves in a store as it first restores a file.
@@ -27,6 +31,7 @@ const RESTORING: &str = "restoring";
 /// Keeps and restores files for one task.
 pub struct Undo {
     pub lineage: Lineage,
+    pub fence: Fence,
     /// The store of each folder that the task has used, if the user can write there at all.
     stores: BTreeMap<PathBuf, Option<PathBuf>>,
     /// For each store, its folders from earlier attempts.
@@ -34,8 +39,13 @@ pub struct Undo {
 }
 
 impl Undo {
-    pub fn new(lineage: Lineage) -> Self {
-        Self { lineage, stores: BTreeMap::new(), earlier: BTreeMap::new() }
+    pub fn new(lineage: Lineage, check: Option<AttemptCheck>) -> Self {
+        Self {
+            lineage,
+            fence: Fence::new(check),
+            stores: BTreeMap::new(),
+            earlier: BTreeMap::new(),
+        }
     }
 
     /// Whether the next task can take it over.
@@ -43,78 +53,84 @@ impl Undo {
         self.stores.is_empty()
     }
 
-    /// Precedes each change, and refuses it if the attempt has been replaced. Returns whether it has
-    /// made a copy.
+    /// The gate through which the task must change `path`. There is none if the user can write to no
+    /// folder around it.
+    pub fn gate(&mut self, path: &Path) -> io::Result<Option<Gate>> {
+        let store = path.parent().and_then(|it| self.store_of(it));
+        store.map(|it| self.fence.open(&it, self.lineage)).transpose()
+    }
+
+    /// Has later attempts wait for this task, which may change `path` without passing a gate.
+    pub fn hold(&mut self, path: &Path) -> io::Result<()> {
+        let store = path.parent().and_then(|it| self.store_of(it));
+        store.map_or(Ok(()), |it| self.fence.hold(&it, self.lineage))
+    }
+
+    /// Copies what is at `path`, unless this attempt has done so since the checkpoint. Returns whether
+    /// it has made a copy.
     pub fn keep(&mut self, path: &Path) -> io::Result<bool> {
-        self.check_attempt(path)?;
-        let has_copied = self.copy(path)?;
-        // A copy is synced, so a pause is likeliest to fall there.
-        if has_copied {
-            self.check_attempt(path).inspect_err(|_| self.discard(path))?;
+        if !path.parent().is_some_and(is_writable) && path.is_file() && is_writable(path) {
+            return Err(unfenceable(path, "lies in a folder that you cannot write"));
         }
-        Ok(has_copied)
-    }
-
-    /// Fails if a later attempt has changed or restored any file of this store. A worker that wakes
-    /// from a pause, or is cut off, learns of that here before the leader can tell it.
-    fn check_attempt(&mut self, path: &Path) -> io::Result<()> {
-        let Some(store) = path.parent().and_then(|it| self.store_of(it)) else { return Ok(()) };
-        let attempts = store.read_dir().into_iter().flatten().flatten().filter_map(|entry| {
-            let name = entry.file_name().into_string().ok()?;
-            let attempt = name.strip_prefix(RESTORING).or(name.split_once('-').map(|it| it.1))?;
-            attempt.parse::<u32>().ok()
-        });
-        if attempts.max() > Some(self.lineage.attempt) {
-            let why = format!("`{}` shows a later attempt of the job", store.display());
-            return Err(io::Error::other(why));
-        }
-        Ok(())
-    }
-
-    /// Copies what is at `path`, unless this attempt has done so since the checkpoint.
-    fn copy(&mut self, path: &Path) -> io::Result<bool> {
         let Some((store, place)) = self.place_of_copy(path).filter(|it| !it.1.exists()) else {
             return Ok(false);
         };
+        let gate = self.fence.open(&store, self.lineage)?;
         let folder = place.parent().expect("a copy is in its store");
         if !folder.exists() {
-            stores::make_folder(&store, folder)?;
+            gate.make_folders(folder, 0o700)?;
             self.prune(&store);
         }
-        Copy::make(path, self.lineage.serial, &store, &place)
+        Copy::make(path, self.lineage.serial, &gate.to(&store), &gate.to(&place))
     }
 
     /// Notes that a file is about to be renamed. A rollback restores this name before its new one.
     pub fn note_renaming(&mut self, path: &Path) {
-        if let Some(((_, place), name)) = self.place_of_copy(path).zip(name_of_renaming(path))
-            && let Some(generation) = place.ancestors().nth(2)
+        if let Some(((store, place), name)) = self.place_of_copy(path).zip(name_of_renaming(path))
+            && let Some((generation, gate)) =
+                place.ancestors().nth(2).zip(self.fence.opened(&store))
         {
-            _ = std::os::unix::fs::symlink(&place, generation.join(name));
+            _ = std::os::unix::fs::symlink(&place, gate.to(&generation.join(name)));
         }
     }
 
     /// The names from which earlier attempts have renamed the file at `path`. Each is given once.
-    fn take_former_names(&self, path: &Path) -> Vec<PathBuf> {
+    fn take_former_names(&self, path: &Path, gate: &Gate) -> Vec<PathBuf> {
         let Some(name) = name_of_renaming(path) else { return Vec::new() };
         let take = |link: PathBuf| {
             let copy = Copy::open(link.clone()).ok()??;
-            fs::remove_file(link).ok().map(|()| copy.path().to_owned())
+            fs::remove_file(gate.to(&link)).ok().map(|()| copy.path().to_owned())
         };
         self.earlier.values().flatten().map(|it| it.join(&name)).filter_map(take).collect()
     }
 
-    /// Notes that the task begins to change a file, or has done so. A rollback can then tell
-    /// whether something else has changed it since.
-    pub fn set_changing(&mut self, path: &Path, is_changing: bool) {
-        if let Some((_, place)) = self.place_of_copy(path) {
-            let time = || path.symlink_metadata().ok()?.modified().ok();
-            Copy::set_time(&place, (!is_changing).then(|| time().unwrap_or_else(SystemTime::now)));
-        }
+    /// Notes that the task begins to change a file. If this succeeds, the next attempt is sure to see
+    /// the note, and so to replace the file, which the task may have open by then.
+    pub fn begin_change(&mut self, path: &Path) -> io::Result<()> {
+        let Some((store, place)) = self.place_of_copy(path) else { return Ok(()) };
+        let gate = self.fence.open(&store, self.lineage)?;
+        // A log has no copy.
+        unless(io::ErrorKind::NotFound, Copy::set_time(&gate.to(&place), None))?;
+        gate.check()
+    }
+
+    /// Notes that the task has done so. A rollback can then tell whether something else has changed
+    /// the file since.
+    pub fn end_change(&mut self, path: &Path) {
+        let time = path.symlink_metadata().and_then(|it| it.modified());
+        let time = Some(time.unwrap_or_else(|_| SystemTime::now()));
+        self.own_copy(path).inspect(|copy| _ = Copy::set_time(copy, time));
     }
 
     /// Deletes the copy that [`Self::keep`] has made.
     pub fn discard(&mut self, path: &Path) {
-        self.place_of_copy(path).inspect(|(_, copy)| _ = fs::remove_file(copy));
+        self.own_copy(path).inspect(|copy| _ = fs::remove_file(copy));
+    }
+
+    /// The way to this attempt's copy, if the task has a gate there.
+    fn own_copy(&mut self, path: &Path) -> Option<PathBuf> {
+        let (store, place) = self.place_of_copy(path)?;
+        Some(self.fence.opened(&store)?.to(&place))
     }
 
     /// Undoes what earlier attempts have done to `path` since the saved checkpoint.
@@ -124,10 +140,13 @@ impl Undo {
         if self.due_copies(path)?.is_empty() {
             return Ok(());
         }
-        // Many tasks may come to read it at once. Some file systems have no locks.
-        let lock = File::create(store.join("lock"))?;
+        let (gate, attempt) = (self.fence.open(&store, self.lineage)?, self.lineage.attempt);
+        let own = |name| gate.to(&store.join(format!("{name}{attempt}")));
+        // Many tasks may come to read it at once. Some file systems have no locks. Each attempt has
+        // its own, since a paused worker keeps what it holds.
+        let lock = File::create(own("lock"))?;
         _ = lock.lock();
-        if File::create_new(store.join(format!("{RESTORING}{}", self.lineage.attempt))).is_ok() {
+        if File::create_new(own(RESTORING)).is_ok() {
             self.restore_missing(&store);
         }
         self.restore_while_locked(path)
@@ -151,12 +170,12 @@ impl Undo {
     }
 
     /// Copies a file that is not the job's work out of the way of a replay, and says where it is.
-    fn set_aside(&mut self, path: &Path) -> io::Result<()> {
+    fn set_aside(&mut self, path: &Path, gate: &Gate) -> io::Result<()> {
         let (store, place) = self.place_of_copy(path).expect("it has a copy");
         let kept = store.with_file_name(format!(".stencil-kept-{:016x}", self.lineage.job));
         let place = kept.join(place.strip_prefix(&store).expect("a copy is in its store"));
         stores::make_folder(&kept, place.parent().unwrap_or(&kept))?;
-        fs::copy(path, &place).and_then(|_| File::open(&place)?.sync_data())?;
+        fs::copy(path, gate.to(&place)).and_then(|_| File::open(&place)?.sync_data())?;
         eprintln!(
             "warning: a task that wrote `{}` must run again, but something else has changed that \
              file since; the changed version is kept as `{}`",
@@ -168,28 +187,30 @@ impl Undo {
 
     /// The same for each name in a folder.
     pub fn restore_contents(&mut self, folder: &Path) -> io::Result<()> {
-        self.changed_in(folder).iter().try_for_each(|path| self.restore(path))
+        self.changed_in(folder)?.iter().try_for_each(|path| self.restore(path))
     }
 
     fn restore_while_locked(&mut self, path: &Path) -> io::Result<()> {
-        for former in self.take_former_names(path).iter().filter(|it| is_in_folder(it)) {
+        let Some(gate) = self.gate(path)? else { return Ok(()) };
+        for former in self.take_former_names(path, &gate).iter().filter(|it| is_in_folder(it)) {
             self.restore_while_locked(former)?;
         }
         let copies = self.due_copies(path)?;
         let Some((earliest, latest)) = copies.first().zip(copies.last()) else { return Ok(()) };
         if latest.is_superseded() {
-            self.set_aside(path)?;
+            self.set_aside(path, &gate)?;
         }
-        Copy::set_time(&latest.place, None);
+        let has_writer = copies.iter().any(Copy::has_writer);
+        Copy::set_time(&gate.to(&latest.place), None)?;
         let is_folder = path.symlink_metadata().is_ok_and(|it| it.is_dir());
         if is_folder && !matches!(earliest.trailer.original, Original::Folder { .. }) {
-            self.changed_in(path).iter().try_for_each(|it| self.restore_while_locked(it))?;
+            self.changed_in(path)?.iter().try_for_each(|it| self.restore_while_locked(it))?;
             // It stays if it holds a log, or anything that no task has put there.
-            _ = fs::remove_dir(path);
+            _ = fs::remove_dir(gate.to(path));
         }
-        earliest.put_back()?;
+        earliest.put_back(&gate, has_writer)?;
         // The earliest goes last, in case this process dies meanwhile.
-        copies.iter().rev().for_each(|it| _ = fs::remove_file(&it.place));
+        copies.iter().rev().for_each(|it| _ = fs::remove_file(gate.to(&it.place)));
         Ok(())
     }
 
@@ -199,7 +220,7 @@ impl Undo {
             return Ok(Vec::new());
         };
         let mut copies = Vec::new();
-        for folder in self.earlier_folders(parent) {
+        for folder in self.earlier_folders(parent)? {
             copies.extend(Copy::open(folder.join(name))?);
         }
         copies.retain(|it| it.trailer.serial.block >= self.lineage.saved);
@@ -208,19 +229,21 @@ impl Undo {
     }
 
     /// The paths in `folder` of which earlier attempts have left copies.
-    fn changed_in(&mut self, folder: &Path) -> BTreeSet<PathBuf> {
-        let listings = self.earlier_folders(folder).into_iter().flat_map(fs::read_dir);
-        listings.flatten().flatten().map(|entry| folder.join(entry.file_name())).collect()
+    fn changed_in(&mut self, folder: &Path) -> io::Result<BTreeSet<PathBuf>> {
+        let listings = self.earlier_folders(folder)?.into_iter().flat_map(fs::read_dir);
+        Ok(listings.flatten().flatten().map(|entry| folder.join(entry.file_name())).collect())
     }
 
-    /// Where earlier attempts would have kept copies of what is in `folder`.
-    fn earlier_folders(&mut self, folder: &Path) -> Vec<PathBuf> {
-        let Some(store) = self.store_of(folder) else { return Vec::new() };
-        let attempt = self.lineage.attempt;
-        let earlier = self.earlier.entry(store).or_insert_with_key(|store| {
-            generations(store).filter(|it| it.attempt < attempt).map(|it| it.folder).collect()
-        });
-        earlier.iter().map(|it| it.join(name_for(folder))).collect()
+    /// Where earlier attempts would have kept copies of what is in `folder`. Their gates are closed
+    /// first, so that they can add no more.
+    fn earlier_folders(&mut self, folder: &Path) -> io::Result<Vec<PathBuf>> {
+        let Some(store) = self.store_of(folder) else { return Ok(Vec::new()) };
+        if !self.earlier.contains_key(&store) {
+            self.fence.close_others(&store, self.lineage)?;
+            let others = generations(&store).filter(|it| it.attempt != self.lineage.attempt);
+            self.earlier.insert(store.clone(), others.map(|it| it.folder).collect());
+        }
+        Ok(self.earlier[&store].iter().map(|it| it.join(name_for(folder))).collect())
     }
 
     /// The store, and the path in it at which this task would keep a copy.
@@ -269,25 +292,32 @@ fn name_of_renaming(path: &Path) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
     use std::os::unix::ffi::OsStrExt;
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
     use stencil_model::Serial;
     use xxhash_rust::xxh3::xxh3_128;
 
     use super::*;
 
-    struct Job(tempfile::TempDir, u64);
+    /// A folder, the job's identity, and its current attempt, which is that of its newest task.
+    struct Job(tempfile::TempDir, u64, Arc<AtomicU32>);
 
     impl Job {
         fn new() -> Self {
             let folder = tempfile::tempdir().unwrap();
             let identity = xxh3_128(folder.path().as_os_str().as_bytes()) as u64;
-            Self(folder, identity)
+            Self(folder, identity, Arc::default())
         }
 
         fn task(&self, attempt: u32, (saved, checkpoint): (u64, u64), block: u64) -> Undo {
             let serial = Serial { block, launch: 0 };
-            Undo::new(Lineage { job: self.1, attempt, serial, saved, checkpoint })
+            let current = self.2.clone();
+            current.store(attempt, Relaxed);
+            let check = Arc::new(move |it: Lineage| it.attempt == current.load(Relaxed));
+            Undo::new(Lineage { job: self.1, attempt, serial, saved, checkpoint }, Some(check))
         }
 
         /// Runs tasks that add their blocks' numbers to one file, and returns its text.
@@ -335,10 +365,84 @@ mod tests {
             let mut next = job.task(2, (0, 0), 1);
             if has_changed { next.keep(&other).map(drop) } else { next.restore(&sum) }.unwrap();
             for path in [&sum, &other] {
-                assert!(paused.keep(path).unwrap_err().to_string().contains("a later attempt"));
+                assert!(paused.keep(path).and_then(|_| paused.begin_change(path)).is_err());
+                assert!(paused.fence.is_lost());
             }
             assert_eq!(job.run(2, (0, 0), &[1, 2]), "12");
         }
+    }
+
+    #[test]
+    fn a_call_that_was_allowed_fails_once_the_replay_has_looked_at_any_file() {
+        let job = Job::new();
+        let path = job.0.path().join("out");
+        let mut paused = job.task(1, (0, 0), 1);
+        let gated = paused.gate(&path).unwrap().unwrap().to(&path);
+        fs::write(&gated, "in time").unwrap();
+        let mut late = job.task(1, (0, 0), 1);
+        job.task(2, (0, 0), 1).restore(&job.0.path().join("other")).unwrap();
+        assert!(late.gate(&path).is_err());
+        assert!(fs::write(&gated, "late").is_err() && paused.begin_change(&path).is_err());
+        assert_eq!(fs::read_to_string(path).unwrap(), "in time");
+    }
+
+    #[test]
+    fn a_lost_task_puts_nothing_back_and_its_lock_holds_up_nobody() {
+        let job = Job::new();
+        let path = job.0.path().join("sum");
+        job.run(1, (0, 0), &[1]);
+        let mut paused = job.task(2, (0, 0), 1);
+        let gate = paused.gate(&path).unwrap().unwrap();
+        let due = paused.due_copies(&path).unwrap();
+        paused.restore(&path).unwrap();
+        let lock = File::open(stores::find(job.0.path(), job.1).unwrap().join("lock2")).unwrap();
+        lock.lock().unwrap();
+        let mut late = job.task(2, (0, 0), 1);
+        assert_eq!(job.run(3, (0, 0), &[1, 2]), "12");
+        assert_eq!(job.run(4, (0, 0), &[1, 2]), "12");
+        assert!(due[0].put_back(&gate, false).is_err() && late.restore(&path).is_err());
+        assert_eq!(job.run(4, (0, 0), &[3]), "123");
+    }
+
+    #[test]
+    fn a_file_that_a_lost_task_has_open_is_replaced_unless_it_has_another_name() {
+        let job = Job::new();
+        let [path, link] = ["sum", "link"].map(|name| job.0.path().join(name));
+        fs::write(&path, "0").and_then(|()| fs::hard_link(&path, &link)).unwrap();
+        let mut paused = job.task(1, (0, 0), 1);
+        paused.keep(&path).and_then(|_| paused.begin_change(&path)).unwrap();
+        let mut file = File::options().write(true).open(&path).unwrap();
+        let refusal = job.task(2, (0, 0), 1).restore(&path).unwrap_err();
+        assert!(refusal.to_string().contains("has other hard links"));
+        fs::remove_file(link).unwrap();
+        assert_eq!(job.run(3, (0, 0), &[1]), "01");
+        file.write_all(b"late").unwrap();
+        assert_eq!(fs::read_to_string(path).unwrap(), "01");
+    }
+
+    #[test]
+    fn a_replay_waits_for_a_lost_task_whose_program_passes_no_gate() {
+        let job = Job::new();
+        let path = job.0.path().join("sum");
+        let mut paused = job.task(1, (0, 0), 1);
+        paused.keep(&path).and_then(|_| paused.hold(&path)).unwrap();
+        let gate = paused.gate(&path).unwrap().unwrap();
+        std::thread::scope(|scope| {
+            let replay = scope.spawn(|| job.run(2, (0, 0), &[1]));
+            while gate.check().is_ok() && !replay.is_finished() {
+                std::thread::sleep(std::time::Duration::from_millis(200));
+            }
+            fs::write(&path, "late").unwrap();
+            drop(paused);
+        });
+        assert_eq!(fs::read_to_string(path).unwrap(), "1");
+    }
+
+    #[test]
+    fn an_attempt_with_a_lower_number_takes_over_after_a_second_recovery() {
+        let job = Job::new();
+        assert_eq!(job.run(3 << 20, (0, 0), &[1, 2]), "12");
+        assert_eq!(job.run(2 << 20, (0, 0), &[1, 2, 3]), "123");
     }
 
     #[test]

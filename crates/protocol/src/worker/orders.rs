@@ -59,6 +59,8 @@ pub enum ToWorker {
     /// Skip the orders at these positions that [can be recalled](Order::can_be_recalled). The ranks
     /// have stopped at the first.
     Recall(Assignment, Range<Position>),
+    /// The answer to [`super::FromWorker::IsCurrent`], which a quorum has confirmed.
+    IsCurrent(bool),
 }
 
 /// What a worker needs before its first grant.

@@ -73,6 +73,9 @@ pub enum FromWorker {
     /// From the root of a job on automatic tiles, now and then: for how many microseconds a launch
     /// of each kernel keeps its cores busy.
     LaunchTimes(Assignment, Vec<(KernelId, u32)>),
+    /// Asks whether this job is running in this attempt. It needs no session, and is sent one at a
+    /// time on a connection of its own.
+    IsCurrent(Incarnation, Attempt),
 }
 
 /// A worker that is not busy, and whose probe reply stays the same, has done nothing in between.

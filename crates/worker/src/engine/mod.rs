@@ -195,7 +195,10 @@ impl Engine {
                 self.job_loader.take().inspect(|(_, loader)| loader.close());
             }
             ToWorker::Forget(jobs) => jobs.iter().for_each(|it| self.loader.forget(it.0)),
-            ToWorker::Leave(_) | ToWorker::Trace { .. } | ToWorker::TestLink { .. } => {}
+            ToWorker::Leave(_)
+            | ToWorker::Trace { .. }
+            | ToWorker::TestLink { .. }
+            | ToWorker::IsCurrent(_) => {}
             ToWorker::Measure(assignment, most) => {
                 self.in_assignment(assignment, |run| run.tell_loads(most as usize))
             }
@@ -386,7 +389,9 @@ impl Engine {
         }
         self.runs += 1;
         self.job_loader
-            .take_if(|(job, loader)| *job != assignment.job || !loader.survives_rollback())
+            .take_if(|(job, loader)| {
+                *job != assignment.job || !loader.survives_rollback(assignment.attempt.0)
+            })
             .inspect(|(_, loader)| loader.close());
         let fresh =
             || (assignment.job, self.loader.for_job().unwrap_or_else(|| self.loader.clone()));

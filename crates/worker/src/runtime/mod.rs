@@ -4,6 +4,7 @@
 //! tasks, as MPI ranks do, so a halo never waits for another thread to be scheduled.
 
 mod activity;
+mod attempts;
 mod backstop;
 mod coalesce;
 mod compute;
@@ -104,11 +105,13 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
             pins.watch(|| shared.is_assigned(), |rests| shared.set_resting(rests))
         })?;
     }
+    let attempt_check = attempts::start(access.clone(), config.leader.clone());
     for index in 0..cores as usize {
         let (shared, observer, pins) = (shared.clone(), config.observer.clone(), pins.clone());
-        let cpu = config.cpus.get(index).copied();
+        let (cpu, attempt_check) = (config.cpus.get(index).copied(), attempt_check.clone());
         spawn(format!("core-{index}"), move || {
             cpu.into_iter().for_each(|cpu| pins.pin(cpu));
+            stencil_kernels::check_attempts_with(attempt_check);
             compute::run(&shared, index, cpu.is_some(), &*observer)
         })?;
     }

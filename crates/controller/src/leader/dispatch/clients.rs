@@ -15,6 +15,7 @@ impl Leader {
 
     pub fn on_confirmed(&mut self, state: &State, ticket: Ticket, held: bool) {
         self.unsettled = true;
+        self.attempt_checks.on_confirmed(state, ticket, held, &mut self.out);
         match self.requests.take_confirmed(ticket) {
             Some((conn, request)) if held => self.serve(state, conn, request),
             Some((conn, request)) => self.decline(state, conn, &request, None),

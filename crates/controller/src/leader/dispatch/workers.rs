@@ -13,6 +13,9 @@ const MEASURE_MAX: u64 = 1 << 44;
 
 impl Leader {
     pub fn on_worker(&mut self, state: &State, conn: ConnId, mut message: FromWorker) {
+        if let FromWorker::IsCurrent(job, attempt) = message {
+            return self.attempt_checks.on_question(conn, (job, attempt), &mut self.out);
+        }
         self.unsettled = true;
         if let FromWorker::Hello(hello) = &message {
             return self.greet_worker(state, conn, hello);
@@ -25,7 +28,7 @@ impl Leader {
         let pause_ms = if let FromWorker::Paused { ms } = message { Some(ms) } else { None };
         self.health.on_heard(machine, pause_ms, now);
         let assignment = match &mut message {
-            FromWorker::Hello(_) | FromWorker::Paused { .. } => return,
+            FromWorker::Hello(_) | FromWorker::IsCurrent(..) | FromWorker::Paused { .. } => return,
             FromWorker::Pong => return self.health.on_pong(machine, now),
             FromWorker::LinkWorks { address } => {
                 let to = self.registry.all_usable().find(|worker| worker.address == *address);
