@@ -173,14 +173,15 @@ def test_a_compiler_without_the_flags_builds_one_level(
     assert [*levels.build(sources(tmp_path)[1:], [], tmp_path / "built")] == [levels.BASELINE]
 
 
-@pytest.mark.parametrize(("level", "machines"), [(3, {"m0", "m1"}), (2, {"m0", "m1", "m2"})])
-def test_fortrans_maximum_runs_at_the_drivers_level(
-    mixed: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, level: int, machines: set[str]
+def test_fortrans_maximum_is_the_same_on_machines_of_every_level(
+    mixed: Cluster, tmp_path: Path
 ) -> None:
     wait_for(lambda: len(mixed.pids("worker")) == 3)
-    monkeypatch.setenv("STENCIL_LEVEL", f"x86-64-v{level}")
     library = stencil.build(*sources(tmp_path, "max(u(1:n), 0d0)"))
+    start = np.resize([-0.0, -np.nan, 0.0, 2.0, -1.0], START.shape)
     with stencil.Job(cluster=mixed.folder, workers=3) as job:
-        field = job.grid(START.shape, (12,)).field("level")
-        assert levels_used(job, library, field) == {level}
-    assert {it["worker"].partition("/")[0] for it in mixed.job(job.name)["workers"]} == machines
+        grid = job.grid(START.shape, (12,))
+        u, new = grid.field("u", start), grid.field("new")
+        assert levels_used(job, library, new) == {2, 3, BEST}
+        job.launch(library.step, write(new), halo(u))
+        assert new.fetch().tobytes() == np.resize([0, np.nan, 0, 2, 0], START.shape).tobytes()

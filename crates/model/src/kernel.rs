@@ -1,5 +1,6 @@
 //! What a kernel is, and what one of its tasks sees.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -135,10 +136,19 @@ impl Task<'_> {
         RandomStream::shared(self.params[index].u64(), self.iteration, self.params[index + 1].u64())
     }
 
-    /// What counts of `field`, given as this task stores it: no margins, and zeros for land.
+    /// What counts of `field`, given as this task stores it: no margins, zeros for land, and only
+    /// one kind of NaN.
     pub fn contents(&self, field: FieldId, stored: &[u8]) -> Buffer {
-        let Some(tile) = self.tile(field) else { return stored.into() };
-        self.schema.interior(field, &tile, &stored[self.window(field, stored.len())])
+        let items = match self.tile(field) {
+            Some(tile) => {
+                self.schema.interior(field, &tile, &stored[self.window(field, stored.len())])
+            }
+            None => stored.into(),
+        };
+        match self.schema.canonical(field, &items) {
+            Cow::Borrowed(_) => items,
+            Cow::Owned(changed) => changed[..].into(),
+        }
     }
 
     fn clear_outputs(&mut self) {

@@ -257,7 +257,9 @@ impl Results {
             for (index, &field) in whole.launch.writes.iter().enumerate() {
                 let tile = part_of(whole, field, cells);
                 let (hash, stored) = (&mut results.hashes[index], part.written(index));
-                tile.visit(&tile.state(cells), |row| hash.update(&stored[row]));
+                tile.visit(&tile.state(cells), |row| {
+                    hash.update(&whole.schema.canonical(field, &stored[row]))
+                });
             }
             merge(&mut results.reductions, &part.reductions);
             if !is_all_land(whole, cells) {
@@ -273,7 +275,9 @@ impl Results {
         for (index, &field) in task.launch.writes.iter().enumerate() {
             let (tile, hash) = (task.tile(field).expect("it is tiled"), &mut results.hashes[index]);
             for cells in parts {
-                tile.visit(&tile.state(cells), |row| hash.update(&task.writes[index][row]));
+                tile.visit(&tile.state(cells), |row| {
+                    hash.update(&task.schema.canonical(field, &task.writes[index][row]))
+                });
             }
         }
         results

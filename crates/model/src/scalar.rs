@@ -97,7 +97,7 @@ impl Scalar {
 
     /// Makes every NaN the same NaN, since processors differ on which one they make.
     fn canonical(value: f64) -> Self {
-        if value.is_nan() { f64::from_bits(0x7ff8_0000_0000_0000) } else { value }.into()
+        if value.is_nan() { f64::from_bits(crate::dtype::NAN_F64) } else { value }.into()
     }
 }
 

@@ -1,5 +1,6 @@
 //! What a job has declared. Only its lists of indices grow with the number of partitions.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -291,12 +292,17 @@ impl Schema {
         Buffer::zeroed(self.stored_bytes(field, partition).unwrap_or(0))
     }
 
-    /// A stored field as the driver fetches it: without margins, and with zeros for land.
+    /// A stored field without margins, and with zeros for land.
     pub fn piece(&self, field: FieldId, partition: PartitionId, stored: &[u8]) -> Bytes {
         let Some(tile) = self.tile(field, partition) else {
             return Bytes::copy_from_slice(self.without_halo(field, partition, stored));
         };
         Bytes::from_owner(self.interior(field, &tile, stored))
+    }
+
+    /// Some `items` of `field`, in their [canonical](Dtype::canonical) form.
+    pub fn canonical<'a>(&self, field: FieldId, items: &'a [u8]) -> Cow<'a, [u8]> {
+        self.field(field).layout.dtype().unwrap_or(Dtype::U8).canonical(items)
     }
 
     /// The interior of a `tile` of `field`, with zeros for land.

@@ -1,5 +1,6 @@
 //! What a driver fetches, and the slices in which data travels.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -47,7 +48,10 @@ impl Selection {
 
     /// The selected items of a partition in row-major order, given the field as it is stored there.
     pub fn read(&self, schema: &Schema, partition: PartitionId, stored: &[u8]) -> Bytes {
-        let piece = schema.piece(self.field, partition, stored);
+        let mut piece = schema.piece(self.field, partition, stored);
+        if let Cow::Owned(changed) = schema.canonical(self.field, &piece) {
+            piece = changed.into();
+        }
         let tile = schema.tile(self.field, partition).filter(|_| !self.indices.is_empty());
         let Some(((tiled, _), tile)) = schema.tiled(self.field).zip(tile) else { return piece };
         let spans = Vec::from_iter(tiled.spans(&tile));

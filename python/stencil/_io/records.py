@@ -152,6 +152,9 @@ def _send(plan: Plan, task: Task, outbox: Outbox, tiles: Iterator[Array]) -> Non
         variable = plan.variables[number]
         with np.errstate(over="ignore"):
             items = tile.astype(variable.dtype)
+        if items.dtype.kind == "f":
+            # As in a fetch, since a NaN's sign and payload may depend on the tiles.
+            np.copyto(items, np.nan, where=np.isnan(items))
         np.copyto(items, variable.land_value, where=variable.land(task), casting="unsafe")
         for part in plan.parts(task.partition, number):
             outbox.send(part.writer, items[part.in_tile].ravel().view(np.uint8))

@@ -1,8 +1,7 @@
 """Builds a library for several instruction levels, so that each machine can load its best.
 
 Flags alone cannot make the levels agree, so the machine code is inspected. A level that might round
-differently from the baseline is dropped. If the code leaves a result to the compiler's choice, only
-the driver's level is kept. See journal/instruction-levels.md.
+differently from the baseline is dropped. See journal/instruction-levels.md.
 """
 
 import re
@@ -10,11 +9,9 @@ import subprocess
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import NamedTuple
 
 from stencil import _native
-from stencil._capture.platform import compares_machines
-from stencil._libraries import compiling
+from stencil._libraries import compiling, symmetry
 from stencil.errors import BadInput
 
 BASELINE = "its library"
@@ -33,20 +30,14 @@ _ROUNDS_DIFFERENTLY = re.compile(r"\tvfc?n?m(add|sub|ulc)|\tv(rcp|rsqrt)|\b_ZGV[
 """Fused and approximate arithmetic, and vector maths functions. GCC fuses complex products even
 with -ffp-contract=off."""
 _OWN_OPTIMISATION = re.compile(r"pragma GCC optimize|optimize(__)? *\( *\"")
-_FORTRAN_EXTREME = re.compile(r"\tv(min|max)[sp][sd] ")
-_C_EXTREME = re.compile(r"R_X86_64_\w+\s+f(min|max)f?\b")
-"""The compiler may swap the operands of these two, which matters for +0 and -0, and for NaN."""
+_MIXED_SUM = re.compile(r"\tv(addsub|hadd)p")
+"""Sums that the baseline lacks, and that `symmetry` cannot run in both orders."""
 NOTICE = (
     "this state was saved by an earlier release, whose `stencil.build` let Fortran's `exp`, `sin` "
     "and the like, and minima and maxima of zeros, give other last bits"
 )
 is_notice_due = False
 """Whether this process has built a library for which that may be true."""
-
-
-class _Wide(NamedTuple):
-    library: Path
-    has_free_choices: bool
 
 
 def build(sources: list[Path], flags: Sequence[str], folder: Path) -> dict[str, Path]:
@@ -57,13 +48,9 @@ def build(sources: list[Path], flags: Sequence[str], folder: Path) -> dict[str, 
         started = {it: pool.submit(_build_wide, sources, flags, folder / it) for it in _FLAGS}
         baseline, _ = compiling.build(sources, flags, folder / "baseline")
         wide = {level: built for level, it in started.items() if (built := it.result())}
-    libraries = {BASELINE: baseline} | {level: it.library for level, it in wide.items()}
-    has_free_choices = any(it.has_free_choices for it in wide.values())
-    is_notice_due |= has_free_choices or any(map(compiling.is_fortran, sources))
-    if has_free_choices and compares_machines():
-        *_, best = (it for it in (BASELINE, *_native.instruction_levels()) if it in libraries)
-        return {best: libraries[best]}
-    return libraries
+    is_notice_due |= any(map(compiling.is_fortran, sources))
+    is_notice_due |= bool(re.search(rb"\0f(min|max)f?\0", baseline.read_bytes()))
+    return {BASELINE: baseline} | wide
 
 
 def best_flags() -> list[str]:
@@ -71,7 +58,7 @@ def best_flags() -> list[str]:
     return [[], *(_FLAGS[it] for it in _native.instruction_levels())][-1]
 
 
-def _build_wide(sources: list[Path], flags: Sequence[str], folder: Path) -> _Wide | None:
+def _build_wide(sources: list[Path], flags: Sequence[str], folder: Path) -> Path | None:
     """Builds for the level after which `folder` is named, unless that could change a result."""
     wide = [*_FLAGS[folder.name], *flags]
     try:
@@ -84,15 +71,13 @@ def _build_wide(sources: list[Path], flags: Sequence[str], folder: Path) -> _Wid
             if ours != usual or _OWN_OPTIMISATION.search(ours):
                 return None
         library, objects = compiling.build(sources, wide, folder)
-        has_free_choices = False
+        reads_signs = symmetry.reads_signs(objects)
         for path in objects:
             line = ["objdump", "--disassemble", "--reloc", "--no-show-raw-insn", str(path)]
             code = subprocess.run(line, capture_output=True, text=True, check=True).stdout
-            if _ROUNDS_DIFFERENTLY.search(code):
+            if _ROUNDS_DIFFERENTLY.search(code) or (reads_signs and _MIXED_SUM.search(code)):
                 return None
-            extreme = _FORTRAN_EXTREME if compiling.is_fortran(Path(path.stem)) else _C_EXTREME
-            has_free_choices |= bool(extreme.search(code))
     except (BadInput, OSError, UnicodeError, subprocess.CalledProcessError):
         # The tools are too old or absent. The baseline's build reports errors in the sources.
         return None
-    return _Wide(library, has_free_choices)
+    return library

@@ -43,27 +43,21 @@ impl Bundle {
 
     /// What the results of the bundle in `code` depend on in the processor and the C library.
     pub fn facts_of(code: &[u8]) -> BTreeMap<String, String> {
-        let Ok(Self { files, platform: Some(platform), .. }) = Self::decode(code) else {
+        let Ok(Self { platform: Some(platform), .. }) = Self::decode(code) else {
             return BTreeMap::new();
         };
-        let level = Some(files[0].0.clone()).filter(|name| is_level(name));
-        let facts = platform.of_processor().map(|(name, value)| (name, format!("{value:x}")));
-        facts.chain(level.map(|level| ("the instruction level".into(), level))).collect()
+        platform.of_processor().map(|(name, value)| (name, format!("{value:x}"))).collect()
     }
 
     /// Keeps only the widest build of the kernels that this machine runs.
-    pub(super) fn for_this_machine(mut self) -> Result<Self, KernelError> {
-        let (least, runnable) = (self.files[0].0.clone(), instruction_levels());
+    pub(super) fn for_this_machine(mut self) -> Self {
+        let runnable = instruction_levels();
         let wider = self.files[1..].iter().take_while(|(name, _)| is_level(name)).count();
-        let runs = |(name, _): &(String, _)| !is_level(name) || runnable.contains(&&**name);
-        let best = self.files.drain(..=wider).rfind(runs).ok_or_else(|| {
-            KernelError::unlike_machine(format!(
-                "the instruction level, which is {least} for a library that takes minima or maxima \
-                 (give `--cpu` the oldest machine's level)"
-            ))
-        })?;
-        self.files.insert(0, ("its library".into(), best.1));
-        Ok(self)
+        let best = self.files.drain(1..=wider).rfind(|(name, _)| runnable.contains(&&**name));
+        if let Some((_, build)) = best {
+            self.files[0].1 = build;
+        }
+        self
     }
 
     /// Whether any of the files asks for environment variables.

@@ -88,7 +88,7 @@ impl Library {
         environment: Environment,
         role: Role,
     ) -> Result<Self, KernelError> {
-        let bundle = Bundle::decode(code)?.for_this_machine()?;
+        let bundle = Bundle::decode(code)?.for_this_machine();
         let (kept, idle, auditors, trials) = Default::default();
         let image = Image::new(&bundle, role == Role::Serial)?;
         let library = Self { image, role, kept, idle, auditors, trials };

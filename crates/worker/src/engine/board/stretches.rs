@@ -40,7 +40,10 @@ impl Partition {
             self.spoil(field, sent.tick);
         } else if route == Route::Check && !self.is_copy {
             let held = self.carried_state.held.iter().filter(|held| held.channel == channel);
-            if !held.flat_map(|held| &held.halos).eq(halos) {
+            let computed = held.flat_map(|held| &held.halos);
+            let [computed, received] = [Vec::from_iter(computed), Vec::from_iter(halos)]
+                .map(|all| all.into_iter().map(|it| (it.key(), schema.canonical(field, &it.data))));
+            if computed.ne(received) {
                 let (name, id) = (&schema.field(field).name, self.id);
                 let evidence = format!(
                     "the cells of `{name}` around tile {id} came out differently when they were \

@@ -135,7 +135,7 @@ impl Sends {
         let mut hash = HaloHash::default();
         for outgoing in self.outgoing(partition).filter(|it| it.owner != context.assignment.rank) {
             outgoing.check_size(&context.schema)?;
-            hash.add(outgoing.halo);
+            hash.add(&context.schema, outgoing.exchange, outgoing.halo);
             outgoing.post(&context.schema, &mut post);
         }
         let (_, last) = self.steps.last().expect("edges are computed only for a send");
@@ -166,7 +166,7 @@ impl Sends {
             });
             match outgoing.owner == context.assignment.rank {
                 true => {}
-                false if was_sent => repeated.add(outgoing.halo),
+                false if was_sent => repeated.add(schema, outgoing.exchange, outgoing.halo),
                 false => outgoing.post(schema, &mut post),
             }
         }

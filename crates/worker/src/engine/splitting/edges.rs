@@ -27,8 +27,8 @@ pub enum EarlyEdges {
 pub struct HaloHash(u64);
 
 impl HaloHash {
-    pub fn add(&mut self, halo: &Halo) {
-        self.0 = xxh3_64_with_seed(&halo.data, self.0);
+    pub fn add(&mut self, schema: &Schema, exchange: Exchange, halo: &Halo) {
+        self.0 = xxh3_64_with_seed(&schema.canonical(exchange.channel.field, &halo.data), self.0);
     }
 }
 
