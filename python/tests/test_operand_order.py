@@ -15,7 +15,7 @@ from stencil.task import Array
 
 SEEDS = range(int(os.environ.get("OPERAND_SEEDS", 1)))
 LEVELS = ["x86-64-v2", "x86-64-v3", "x86-64-v4"]
-KERNELS, ITEMS = 32, 1009
+KERNELS, DEPTHS, ITEMS = 32, 4, 1009
 Arithmetic = Callable[..., Array]
 
 
@@ -29,6 +29,10 @@ def extreme(pick: Arithmetic, is_negative: Arithmetic) -> Arithmetic:
     return ordered
 
 
+def with_sign(a: Array, b: Array) -> Array:
+    return np.copysign(a, np.where(np.isnan(b), 1, b))
+
+
 SHARED: dict[str, Arithmetic] = {
     "({0} + {1})": np.add,
     "({0} - {1})": np.subtract,
@@ -40,6 +44,7 @@ OPERATIONS: dict[str, dict[str, Arithmetic]] = {
     "f90": {
         "max({0}, {1})": extreme(np.maximum, np.logical_and),
         "min({0}, {1})": extreme(np.minimum, np.logical_or),
+        "sign({0}, {1})": with_sign,
         "abs({0})": lambda a, _: abs(a),
         "merge({0}, {1}, {0} > {1})": lambda a, b: np.where(a > b, a, b),
         "merge({0}, {1}, {0} < {1})": lambda a, b: np.where(a < b, a, b),
@@ -47,10 +52,14 @@ OPERATIONS: dict[str, dict[str, Arithmetic]] = {
     "c": {
         "fmax({0}, {1})": extreme(np.fmax, np.logical_and),
         "fmin({0}, {1})": extreme(np.fmin, np.logical_or),
+        "copysign({0}, {1})": with_sign,
         "({0} > {1} ? {0} : {1})": lambda a, b: np.where(a > b, a, b),
     },
 }
-SIGN = {"f90": "sign(zero + 1, {})", "c": "copysign(zero + 1, {})"}
+SIGNS = {
+    "f90": ["sign(zero + 1, {})"],
+    "c": ["copysign(zero + 1, {})", "signbit({}) ? -1 : 1"],
+}
 KERNEL = {
     "f90": """
 integer(c_int) function k{number}(task) bind(C)
@@ -97,13 +106,13 @@ def awkward(seed: int, dtype: np.dtype) -> list[Array]:
 
 
 def expression(
-    rng: random.Random, language: str, leaves: dict[str, Array], depth: int
+    rng: random.Random, forms: dict[str, Arithmetic], leaves: dict[str, Array], depth: int
 ) -> tuple[str, Array]:
     """A random expression, and its value."""
     if depth == 0:
         return rng.choice([*leaves.items()])
-    form, function = rng.choice([*(SHARED | OPERATIONS[language]).items()])
-    parts = [expression(rng, language, leaves, it) for it in (depth - 1, rng.randrange(depth))]
+    form, function = rng.choice([*forms.items()])
+    parts = [expression(rng, forms, leaves, it) for it in (depth - 1, rng.randrange(depth))]
     texts, values = zip(*rng.sample(parts, 2), strict=True)
     with np.errstate(invalid="ignore"):
         return form.format(*texts), function(*values)
@@ -128,21 +137,23 @@ def test_random_expressions_depend_on_neither_tiles_nor_level(
     rng, dtype = random.Random(f"{seed}{real}{reads_signs}"), np.dtype(real[0])
     inputs = awkward(seed, dtype)
     leaves = dict(zip("abc", inputs, strict=True), zero=np.zeros(ITEMS, dtype))
-    cases = [expression(rng, language, leaves, 1 + it % 4) for it in range(KERNELS)]
+    # A file that reads signs is compiled without AVX-512.
+    every = SHARED | OPERATIONS[language]
+    operations = {form: it for form, it in every.items() if reads_signs or "sign" not in form}
+    cases = [expression(rng, operations, leaves, 1 + it % DEPTHS) for it in range(KERNELS)]
+    if reads_signs:
+        forms, one = SIGNS[language], leaves["zero"] + 1
+        cases = [(rng.choice(forms).format(text), with_sign(one, value)) for text, value in cases]
     with open(source := tmp_path / f"k.{language}", "w") as file:
         for number, (text, _) in enumerate(cases):
-            text = SIGN[language].format(text) if reads_signs else text
             text = text.replace(",", ", &\n") if language == "f90" else text
             bits = 8 * dtype.itemsize
             file.write(KERNEL[language].format(number=number, real=real, bits=bits, text=text))
-    flags = rng.choice([[], ["-fno-trapping-math"], ["-funroll-loops"]])
+    flags = rng.choice([[], ["-fno-trapping-math"], ["-funroll-loops"], ["-O0"]])
     library = stencil.build(source, flags=flags)
-    # Runs are compared only with each other where NumPy does not define the answer: for the sign of
-    # a NaN, and where GCC may drop a NaN by simplifying `max(min(a, b), b)` to `b`.
-    results = [
-        set() if reads_signs or ("min" in text and "max" in text) else {canonical(value)}
-        for text, value in cases
-    ]
+    # Single operations are compared with NumPy too. GCC simplifies longer expressions in ways that
+    # NumPy does not, such as `max(min(a, b), b)` to `b`, and `0 - abs(a)` to `-abs(a)`.
+    results = [set() if n % DEPTHS else {canonical(value)} for n, (_, value) in enumerate(cases)]
     for level in LEVELS:
         monkeypatch.setenv("STENCIL_LEVEL", level)
         for tiles in 1, rng.randrange(20, 70), rng.randrange(70, 400):
@@ -152,7 +163,8 @@ def test_random_expressions_depend_on_neither_tiles_nor_level(
                 for number, seen in enumerate(results):
                     job.launch(getattr(library, f"k{number}"), write(new), *fields)
                     seen.add(new.fetch().tobytes())
-    assert [text for (text, _), seen in zip(cases, results, strict=True) if len(seen) > 1] == []
+    wrong = [text for (text, _), seen in zip(cases, results, strict=True) if len(seen) > 1]
+    assert not wrong, f"with {flags}: {wrong}"
 
 
 def add(new: Array, a: Array, b: Array) -> None:

@@ -25,7 +25,7 @@ from pathlib import Path
 
 from stencil import _native
 from stencil._capture.platform import processor_flags
-from stencil._libraries import symmetry
+from stencil._libraries import assembly
 from stencil.errors import BadInput
 
 INCLUDE_FOLDER = Path(__file__).parents[1] / "include"
@@ -51,13 +51,11 @@ _KEPT_S = 30 * 86400
 
 def build(sources: list[Path], flags: Sequence[str], folder: Path) -> tuple[Path, list[Path]]:
     """Builds a library in the new `folder`. Returns its path, and those of its object files."""
+    folder.mkdir()
     languages = {_language(source) for source in sources}
     if "FC" in languages:
         sources = [INCLUDE_FOLDER / "stencil.F90", *sources]
-    objects = _compile_all(sources, flags, folder, reads_signs=False)
-    if symmetry.reads_signs(folder / it for it in objects):
-        shutil.rmtree(folder)
-        objects = _compile_all(sources, flags, folder, reads_signs=True)
+    objects = [_compile(it, folder / str(number), flags) for number, it in enumerate(sources)]
     linker = next(each for each in ("FC", "CXX", "CC") if each in languages)
     runtimes = ["-lstdc++", "-lm"] if "CXX" in languages else ["-lm"]
     # Symbolic, so that a kernel's helper called `step` is not the C library's.
@@ -110,13 +108,7 @@ def _language(path: Path) -> str:
     return _LANGUAGES[path.suffix.lower()]
 
 
-def _compile_all(sources: list[Path], flags: Sequence[str], folder: Path, reads_signs: bool) -> list[str]:
-    """If the library `reads_signs`, each of its files must give NaNs a definite sign."""
-    folder.mkdir()
-    return [_compile(it, folder / str(n), flags, reads_signs) for n, it in enumerate(sources)]
-
-
-def _compile(path: Path, own_folder: Path, flags: Sequence[str], reads_signs: bool) -> str:
+def _compile(path: Path, own_folder: Path, flags: Sequence[str]) -> str:
     """Makes the object file of `path`, and returns its name as the linker needs it."""
     own_folder.mkdir()
     shutil.copy(path, own_folder)
@@ -131,12 +123,12 @@ def _compile(path: Path, own_folder: Path, flags: Sequence[str], reads_signs: bo
     made, cached = folder / f"{source}.o", None
     # The file is compiled if it is not in the cache, or if the cache cannot be used.
     with suppress(BadInput, OSError, RuntimeError, ValueError):
-        cached = _cache() / (_digest(language, source, options, folder) + "-signs" * reads_signs)
+        cached = _cache() / _digest(language, source, options, folder)
         shutil.copy(cached, made)
         os.utime(cached)
         return f"{source}.o"
     options.append(_unnamed(folder))
-    given = _symmetric_input(language, source, options, folder, reads_signs)
+    given = _reproducible_input(language, source, options, folder)
     _run(language, [*options, "-c", *given, "-o", f"{source}.o"], folder)
     with suppress(OSError):
         if cached:
@@ -145,37 +137,23 @@ def _compile(path: Path, own_folder: Path, flags: Sequence[str], reads_signs: bo
     return f"{source}.o"
 
 
-def _symmetric_input(language: str, source: str, options: list[str], folder: Path, reads_signs: bool) -> list[str]:
+def _reproducible_input(language: str, source: str, options: list[str], folder: Path) -> list[str]:
     """The arguments that name the rewritten assembly of `source`, or else `source` itself."""
-    plan = _run(language, [*options, "-###", "-S", source], folder).stderr
-    if not (flags := symmetry.flags(plan)):
-        return [source]
-    assembly, dump = Path("assembly", source), Path("assembly", f"{source}.dump")
-    (folder / assembly).parent.mkdir(parents=True)
+    code, dump = Path("assembly", source), Path("assembly", f"{source}.dump")
+    (folder / code).parent.mkdir(parents=True)
 
-    def translate(*more: str) -> symmetry.Source:
-        outputs = [f"-fdump-tree-optimized={dump}", "-S", source, "-o", str(assembly)]
+    def translate(flags: list[str]) -> tuple[str, str]:
+        outputs = [f"-fdump-tree-optimized={dump}", "-S", source, "-o", str(code)]
         # GCC writes no dump for a file without functions.
         (folder / dump).write_text("")
-        _run(language, [*options, *flags, *more, *outputs], folder)
-        return symmetry.Source((folder / dump).read_text("latin-1"))
+        _run(language, [*options, *flags, *outputs], folder)
+        return (folder / code).read_text("latin-1"), (folder / dump).read_text("latin-1")
 
-    if (code := translate()).ambiguous:
-        # Their selections then remain scalar, and scalar instructions have distinct labels.
-        code = translate(f"-fdisable-tree-ifcvt={','.join(code.ambiguous)}")
-    if code.ambiguous:
-        raise BadInput(
-            f"cannot make `{code.ambiguous[0]}` reproducible, since it has both a minimum or "
-            "maximum of vectors and a comparison that acts as one; use only one of the two forms"
-        )
-    original = (folder / assembly).read_text("latin-1")
-    rewritten = code.rewrite(original, with_arithmetic=reads_signs)
-    if rewritten == original and "-flto" in plan:
+    plan = _run(language, [*options, "-###", "-S", source], folder).stderr
+    if (rewritten := assembly.reproducible(plan, translate)) is None:
         return [source]
-    if rewritten != original and "-masm=intel" in plan:
-        raise BadInput(f"cannot make {assembly.name} reproducible with -masm=intel; leave that out")
-    (folder / assembly).write_text(rewritten, "latin-1")
-    return ["-x", "assembler", str(assembly)]
+    (folder / code).write_text(rewritten, "latin-1")
+    return ["-x", "assembler", str(code)]
 
 
 def _linked(flags: Sequence[str], own_folder: Path) -> Iterator[str]:
@@ -207,7 +185,7 @@ def _digest(language: str, source: str, options: list[str], folder: Path) -> str
     contents = [_contents(folder / name) for name in (source, *names)]
     if not names or any(map(_NOT_CACHED.search, (plan.encode(), *contents))):
         raise ValueError("it cannot be cached")
-    programs = [symmetry.__file__, *filter(None, map(shutil.which, _compiler(language)))]
+    programs = [assembly.__file__, *filter(None, map(shutil.which, _compiler(language)))]
     digests = [
         hashlib.sha256(it).digest() for it in (*contents, *map(_contents, map(Path, programs)))
     ]

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from stencil import _native
-from stencil._libraries import compiling, symmetry
+from stencil._libraries import compiling
 from stencil.errors import BadInput
 
 BASELINE = "its library"
@@ -30,8 +30,6 @@ _ROUNDS_DIFFERENTLY = re.compile(r"\tvfc?n?m(add|sub|ulc)|\tv(rcp|rsqrt)|\b_ZGV[
 """Fused and approximate arithmetic, and vector maths functions. GCC fuses complex products even
 with -ffp-contract=off."""
 _OWN_OPTIMISATION = re.compile(r"pragma GCC optimize|optimize(__)? *\( *\"")
-_MIXED_SUM = re.compile(r"\tv(addsub|hadd)p")
-"""Sums that the baseline lacks, and that `symmetry` cannot run in both orders."""
 NOTICE = (
     "this state was saved by an earlier release, whose `stencil.build` let Fortran's `exp`, `sin` "
     "and the like, and minima and maxima of zeros, give other last bits"
@@ -71,11 +69,10 @@ def _build_wide(sources: list[Path], flags: Sequence[str], folder: Path) -> Path
             if ours != usual or _OWN_OPTIMISATION.search(ours):
                 return None
         library, objects = compiling.build(sources, wide, folder)
-        reads_signs = symmetry.reads_signs(objects)
         for path in objects:
             line = ["objdump", "--disassemble", "--reloc", "--no-show-raw-insn", str(path)]
             code = subprocess.run(line, capture_output=True, text=True, check=True).stdout
-            if _ROUNDS_DIFFERENTLY.search(code) or (reads_signs and _MIXED_SUM.search(code)):
+            if _ROUNDS_DIFFERENTLY.search(code):
                 return None
     except (BadInput, OSError, UnicodeError, subprocess.CalledProcessError):
         # The tools are too old or absent. The baseline's build reports errors in the sources.
