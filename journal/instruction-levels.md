@@ -26,14 +26,14 @@ Only the last was built.
 | Compile on each worker | It needs a compiler there, and nothing compares the results |
 | `target_clones` | Users would mark each function, and gfortran lacks it |
 | Only the driver's level, for every library | Safe, but any older machine is left out, even for plain arithmetic |
-| Rewrite `maxpd` in the assembly into a symmetric sequence | GCC also uses it for `merge(a, b, a > b)`, whose result is defined, and the two cannot be told apart |
+| Rewrite `maxpd` in the assembly into a symmetric sequence | GCC also uses it for `merge(a, b, a > b)`, whose result is defined, and the two have the same instruction. [It was built later](operand-order.md) |
 | **Build all levels, and inspect the code** | Chosen |
 
 A wide level is dropped if it has a fused or approximate instruction, calls vector maths, or is preprocessed to other text. Flags that allow reordering leave one level.
 They are read from the compiler's own plan, so those of a wrapper count. Other compilers get one level, since none was tested.
 
-No flag fixes the order of the operands of Fortran's `min` and `max`. A library that has them is therefore shipped at the driver's level alone, and older machines are left out, as they are for NumPy.
-`--cpu` lowers that level. The ocean is such a library, although its digest is the same at all three levels.
+No flag fixes the order of the operands of Fortran's `min` and `max`. A library that had them, such as the ocean's, was at first shipped at the driver's level alone, and older machines were left out.
+Its results could still depend on the tiles, as could the bits of NaNs. [Operand order](operand-order.md) says how both were fixed.
 
 The builds travel as more files of the bundle, named after their levels, so the stored format is unchanged.
 
@@ -51,8 +51,3 @@ The builds travel as more files of the bundle, named after their levels, so the 
 | Cold, seconds | 2.7, 3.4 | 6.1, 6.0 |
 | Cold, CPU seconds | 1.8, 2.3 | 9.3, 8.5 |
 | Cached, seconds | 0.41, 0.43 | 0.81, 0.78 |
-
-## Left open
-
-- The sign and payload of a NaN may differ between levels. If such a field is fetched, and replayed at another level, the job fails and names the kernel.
-- At any one level, `max` of two zeros may still depend on an item's place in its row, and so on the tiles.

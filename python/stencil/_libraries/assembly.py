@@ -62,7 +62,7 @@ def reproducible(plan: str, translate: Callable[[list[str]], tuple[str, str]]) -
     # GCC describes each instruction in comments, and leaves us a register.
     flags = ["-dP", "-ffixed-xmm15", "-fno-lto"]
     if gcc[1] == "f951":
-        # Parentheses would hinder simplifications in scalar code alone. Sums still keep their order.
+        # Parentheses would hinder simplifications in scalar code alone. Sums keep their order.
         flags.append("-fno-protect-parens")
     else:
         flags.append("-D__builtin_signbit(x)=(__builtin_copysign(1, x) < 0)")
@@ -84,7 +84,9 @@ def reproducible(plan: str, translate: Callable[[list[str]], tuple[str, str]]) -
     if rewritten == assembly:
         return None if "-flto" in plan else assembly
     if "-masm=intel" in plan:
-        raise BadInput("cannot make minima, maxima and signs reproducible with -masm=intel; drop it")
+        raise BadInput(
+            "cannot make minima, maxima and signs reproducible with -masm=intel; drop it"
+        )
     return rewritten + _MASKS
 
 
@@ -164,7 +166,7 @@ def _in_both_orders(
         return
     yield swapped + spare
     yield f"{avx}{name}{kind} {operands}"
-    # The two results are equal, or are the two operands. Take each bit that either sets, except that
+    # The two results are equal, or are the two operands. Take each bit that either sets, but
     # a maximum is negative only if both are.
     if name == "min":
         yield _update(avx, f"or{packed}", spare, masked)
