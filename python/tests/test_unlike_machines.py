@@ -393,12 +393,12 @@ NANS = {
 
 @pytest.mark.parametrize("name", NANS)
 def test_a_sum_keeps_the_nan_that_the_drivers_does(mixed, name):
-    make, show = NANS[name], np.copysign if name == "made" else np.add
+    make = NANS[name]
 
     def kernel(u):
         with np.errstate(invalid="ignore"):
             z = make(u)
-            u[:] = show(1, z + z[::-1].copy())
+            u[:] = np.copysign(1, z + z[::-1].copy())
 
     wanted = START.copy()
     for tile in wanted.reshape(16, -1):
