@@ -65,7 +65,7 @@ def reproducible(plan: str, translate: Callable[[list[str]], tuple[str, str]]) -
         # Parentheses would hinder simplifications in scalar code alone. Sums keep their order.
         flags.append("-fno-protect-parens")
     else:
-        flags.append("-D__builtin_signbit(x)=(__builtin_copysign(1, x) < 0)")
+        flags.append("-D__builtin_signbit(x)=(__builtin_copysign(1,x)<0)")
     assembly, dump = translate(flags)
     if _SIGN.search(dump):
         # AVX-512 would merge the instruction that reads a sign with its neighbours.
