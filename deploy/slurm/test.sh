@@ -151,6 +151,22 @@ test_the_time_limit_exports_and_a_smaller_allocation_resumes() {
     expect_digest "${JOB[@]}"
 }
 
+test_an_mpi_job_is_exported_and_resumed() {
+    export XDG_CACHE_HOME=$root/cache
+    "$STENCIL" mpicc "${script%/*}/../../python/tests/mpi_model.c" -o model
+    local words=(-n 5 "$PWD/model" 4000 history) file
+    submit ranks 4 mpirun "${words[@]}"
+    eventually test -e log.history.20
+    scancel --batch --signal=USR1 "$id"
+    expect_end 75
+    submit ranks 1 mpirun "${words[@]}"
+    mkdir plain
+    "$STENCIL" mpirun --reference --wdir plain "${words[@]}" >/dev/null 2>&1
+    expect_end 0
+    grep -q "ranks waits at iteration [1-9]" "slurm-$id.out"
+    for file in plain/*; do cmp "$file" "${file#*/}"; done
+}
+
 # The node has a controller, a worker and copies of the checkpoint.
 test_a_lost_node_is_survived() {
     submit hardy 4 "${JOB[@]}" --checkpoint-every 1

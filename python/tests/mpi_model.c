@@ -76,6 +76,8 @@ int main(int argc, char **argv) {
         /* What is only printed may differ in a replay. */
         if (rank == 0 && step % 10 == 0) fprintf(stderr, "clock %ld\n", (long)clock());
         usleep(5000);
+        /* This mode's next argument is the process of a worker whose machine is slow. */
+        if (!strcmp(mode, "slow") && getppid() == atoi(argv[3])) usleep(45000);
     }
     fclose(log);
     return MPI_Finalize();

@@ -1,6 +1,7 @@
 """Unchanged MPI programs give the same files and output whatever happens to their cluster."""
 
 import os
+import re
 import shutil
 import signal
 import sys
@@ -219,6 +220,30 @@ def test_old_exports_are_resumed_unless_an_output_is_missing(model, own_cluster,
     own_cluster.run(*resume, cwd=tmp_path)
     assert reference.wait() == 0
     assert results(tmp_path, "")[1] == results(plain, "")[1]
+
+
+def test_ranks_leave_a_slow_machine_and_a_frozen_one_is_replaced(model, own_cluster, tmp_path):
+    slow = next(it for it in own_cluster.status()["processes"] if it["role"] == "worker")
+
+    def is_relieved():
+        workers = own_cluster.job("job").get("workers", [])
+        counts = {it["worker"]: it["partitions"] for it in workers}
+        return sum(counts.values()) == 16 and counts.get(f"{slow['machine']}/0", 0) < 4
+
+    def reasons(event):
+        return " ".join(it["reason"] for it in own_cluster.events("job", event))
+
+    with HeldJob(own_cluster, tmp_path, "-n", 16, model, 10**6, "slow", slow["pid"]) as job:
+        job.driver.send_signal(signal.SIGCONT)
+        wait_for(is_relieved)
+        assert "balancing" in reasons("patched")
+        wait_for(lambda: re.search(r"^mpi +100\.0%", own_cluster.run("why", "job")[0], re.M))
+
+        def freeze():
+            send([pid for ranks in [*job.ranks().values()][:1] for pid in ranks], signal.SIGSTOP)
+            return "was frozen" in reasons("resumed")
+
+        wait_for(freeze)
 
 
 def test_a_replay_that_sends_other_bytes_fails_the_job(model, own_cluster, tmp_path):

@@ -144,6 +144,29 @@ def test_it_shows_a_job_through_a_move_a_crash_a_failover_and_a_stall(cluster, p
     expect(page.locator("#alert")).to_contain_text("No news")
 
 
+def test_it_shows_the_ranks_of_an_mpi_job(cluster, page, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    source, model = Path(__file__).parents[3] / "python/tests/mpi_model.c", tmp_path / "model"
+    subprocess.check_call([STENCIL, "mpicc", source, "-o", model])
+    line = [STENCIL, "mpirun", *cluster.options, "--checkpoint-every", "1", "-n", "8", model]
+    quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    with (
+        cluster.dashboard() as site,
+        subprocess.Popen([*line, "1000000", "plain"], cwd=tmp_path, **quiet) as driver,
+        contextlib.ExitStack() as ending,
+    ):
+        ending.callback(driver.kill)
+        page.goto(site["url"])
+        expect(page.locator("#layout")).to_contain_text("8 partitions")
+        expect(page.locator("#saved")).to_contain_text("iteration")
+        expect(page.locator("#goodput")).to_have_text(re.compile(r"^([1-9]\d?\.\d|100\.0)%"))
+        expect(page.locator("#kernels tr").first).to_have_text(re.compile(r"^mpi.*%.*s$"))
+        expect(page.locator("#memory tr", has_text=re.compile("MiBfields"))).to_have_count(4)
+        wait_for(lambda: colours(page, "#owners") >= 4 and colours(page, "#loads") >= 2)
+        os.kill(cluster.find(role="worker")["pid"], signal.SIGKILL)
+        expect(page.locator("#events")).to_contain_text("resumed")
+
+
 def test_the_jump_to_an_export_is_not_drawn_as_speed(cluster, page, tmp_path):
     ring = ["bench", "ring", "--grid", "2x2", "--steps", "100000000", "--task-us", "1"]
     with cluster.running(*ring, "--name", "first"):
