@@ -1,5 +1,6 @@
 //! Reads the signatures of the calls from their Rust source.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use syn::{FnArg, GenericArgument, Item, Pat, PathArguments, ReturnType, Type, Visibility};
@@ -12,6 +13,8 @@ pub struct Call {
     /// Such as `MPI_Get_count`.
     pub name: String,
     pub parameters: Vec<Parameter>,
+    /// How many of those make each argument of the Rust function.
+    pub widths: Vec<usize>,
     /// Whether it returns a time, and not an error code.
     pub is_clock: bool,
 }
@@ -32,7 +35,7 @@ impl Call {
 
 /// Returns a call for each public function in the folder's files, sorted by name.
 pub fn read(folder: &Path) -> Result<Vec<Call>> {
-    let mut calls = Vec::new();
+    let (mut calls, tuples) = (Vec::new(), read_tuples(&folder.join("mod.rs"))?);
     for entry in std::fs::read_dir(folder)? {
         let path = entry?.path();
         let name = path.file_name().and_then(|it| it.to_str());
@@ -42,10 +45,13 @@ pub fn read(folder: &Path) -> Result<Vec<Call>> {
                 && matches!(function.vis, Visibility::Public(_))
             {
                 let (name, output) = (function.sig.ident.to_string(), &function.sig.output);
+                let arguments =
+                    function.sig.inputs.iter().skip(1).map(|it| parameters(it, &tuples));
                 calls.push(Call {
                     path: format!("{module}::{name}"),
                     name: format!("MPI_{}{}", name[..1].to_uppercase(), &name[1..]),
-                    parameters: function.sig.inputs.iter().skip(1).map(parameter).collect(),
+                    parameters: arguments.clone().flatten().collect(),
+                    widths: arguments.map(|it| it.len()).collect(),
                     is_clock: matches!(output, ReturnType::Type(_, it) if split(it).1 == "f64"),
                 });
             }
@@ -55,10 +61,32 @@ pub fn read(folder: &Path) -> Result<Vec<Call>> {
     Ok(calls)
 }
 
-fn parameter(argument: &FnArg) -> Parameter {
+/// The members of each tuple type that a file names.
+fn read_tuples(file: &Path) -> Result<BTreeMap<String, Vec<Type>>> {
+    let mut tuples = BTreeMap::new();
+    for item in syn::parse_file(&std::fs::read_to_string(file)?)?.items {
+        if let Item::Type(alias) = item
+            && let Type::Tuple(tuple) = *alias.ty
+        {
+            tuples.insert(alias.ident.to_string(), Vec::from_iter(tuple.elems));
+        }
+    }
+    Ok(tuples)
+}
+
+fn parameters(argument: &FnArg, tuples: &BTreeMap<String, Vec<Type>>) -> Vec<Parameter> {
     let FnArg::Typed(argument) = argument else { panic!("a call cannot be a method") };
-    let Pat::Ident(pattern) = &*argument.pat else { panic!("a call's parameter needs a name") };
-    let (wrapper, base) = split(&argument.ty);
+    match &*argument.pat {
+        Pat::Tuple(names) => {
+            names.elems.iter().zip(&tuples[&split(&argument.ty).1]).map(parameter).collect()
+        }
+        name => vec![parameter((name, &argument.ty))],
+    }
+}
+
+fn parameter((name, whole): (&Pat, &Type)) -> Parameter {
+    let Pat::Ident(pattern) = name else { panic!("a call's parameter needs a name") };
+    let (wrapper, base) = split(whole);
     Parameter { name: pattern.ident.to_string().trim_start_matches('_').into(), wrapper, base }
 }
 

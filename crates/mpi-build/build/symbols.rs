@@ -5,14 +5,14 @@ use crate::signatures::{Call, Parameter};
 /// Defines a call's two symbols. Fortran's three bindings share one, since a handle of `mpi_f08`
 /// is laid out as an integer, and an absent `ierror` is passed as a null pointer.
 pub fn define(call: &Call) -> String {
-    let [mut c, mut from_c, mut fortran, mut lengths, mut from_fortran] =
-        [const { String::new() }; 5];
+    let [mut c, mut fortran, mut lengths] = [const { String::new() }; 3];
+    let (mut from_c, mut from_fortran) = (Vec::new(), Vec::new());
     for Parameter { name, wrapper, base } in &call.parameters {
         let whole = wrapper.as_ref().map_or(base.clone(), |it| format!("{it}<{base}>"));
         c += &format!("{name}: <{whole} as Argument>::C, ");
-        from_c += &format!("<{whole}>::from_c({name}), ");
+        from_c.push(format!("<{whole}>::from_c({name})"));
         if base == "OnlyInC" {
-            from_fortran += "OnlyInC, ";
+            from_fortran.push(base.clone());
             continue;
         }
         fortran += &format!("{name}: *mut u8, ");
@@ -21,10 +21,11 @@ pub fn define(call: &Call) -> String {
             length = format!("{name}_length");
             lengths += &format!("{length}: usize, ");
         }
-        from_fortran += &format!("<{whole}>::from_fortran({name}, {length}), ");
+        from_fortran.push(format!("<{whole}>::from_fortran({name}, {length})"));
     }
     let Call { name, path, .. } = call;
     let [run_c, run_fortran] = [from_c, from_fortran]
+        .map(|values| group(&values, &call.widths))
         .map(|arguments| format!("super::enter({name:?}, |mpi| calls::{path}(mpi, {arguments}))"));
     let (head, lower) = ("#[unsafe(no_mangle)] unsafe extern \"C\" fn", name.to_lowercase());
     if call.is_clock {
@@ -38,4 +39,13 @@ pub fn define(call: &Call) -> String {
             unsafe {{ {run_fortran}; <Out<i32>>::from_c(ierror).set(0) }}
         }}\n"
     )
+}
+
+/// Joins the parameters' values into the Rust function's arguments.
+fn group(mut values: &[String], widths: &[usize]) -> String {
+    let argument = |&width| match values.split_off(..width).unwrap_or_default() {
+        [value] => format!("{value}, "),
+        several => format!("({}), ", several.join(", ")),
+    };
+    widths.iter().map(argument).collect()
 }

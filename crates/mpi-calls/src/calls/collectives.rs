@@ -127,14 +127,7 @@ pub fn barrier(mpi: &mut Mpi, comm: Comm) -> Result {
     check_size(mpi.collective(comm)?.concatenate(Vec::new())?.len(), 0)
 }
 
-pub fn bcast(
-    mpi: &mut Mpi,
-    buffer: OutChoice,
-    count: i32,
-    datatype: Datatype,
-    root: i32,
-    comm: Comm,
-) -> Result {
+pub fn bcast(mpi: &mut Mpi, (buffer, count, datatype): Received, root: i32, comm: Comm) -> Result {
     let (buffer, root) =
         (mpi.buffer(buffer, count, datatype)?, mpi.comms.get(comm)?.check_rank(root)?);
     mpi.collective(comm)?.broadcast(&buffer, root)
@@ -142,11 +135,8 @@ pub fn bcast(
 
 pub fn ibcast(
     mpi: &mut Mpi,
-    buffer: OutChoice,
-    count: i32,
-    datatype: Datatype,
-    root: i32,
-    comm: Comm,
+    (buffer, count, datatype): Received,
+    (root, comm): Root,
     request: Out<Request>,
 ) -> Result {
     let (data, root) =
@@ -157,14 +147,9 @@ pub fn ibcast(
 
 pub fn gather(
     mpi: &mut Mpi,
-    sendbuf: Choice,
-    sendcount: i32,
-    sendtype: Datatype,
-    recvbuf: OutChoice,
-    recvcount: i32,
-    recvtype: Datatype,
-    root: i32,
-    comm: Comm,
+    (sendbuf, sendcount, sendtype): Sent,
+    (recvbuf, recvcount, recvtype): Received,
+    (root, comm): Root,
 ) -> Result {
     let sent = Parts::Shared(sendbuf, sendcount, sendtype);
     to_root(mpi, sent, Parts::Even(recvbuf, recvcount, recvtype), root, comm)
@@ -172,15 +157,9 @@ pub fn gather(
 
 pub fn gatherv(
     mpi: &mut Mpi,
-    sendbuf: Choice,
-    sendcount: i32,
-    sendtype: Datatype,
-    recvbuf: OutChoice,
-    recvcounts: Array<i32>,
-    displs: Array<i32>,
-    recvtype: Datatype,
-    root: i32,
-    comm: Comm,
+    (sendbuf, sendcount, sendtype): Sent,
+    (recvbuf, recvcounts, displs, recvtype): ReceivedParts,
+    (root, comm): Root,
 ) -> Result {
     let sent = Parts::Shared(sendbuf, sendcount, sendtype);
     to_root(mpi, sent, Parts::Varied(recvbuf, recvcounts, displs, recvtype), root, comm)
@@ -188,14 +167,9 @@ pub fn gatherv(
 
 pub fn scatter(
     mpi: &mut Mpi,
-    sendbuf: Choice,
-    sendcount: i32,
-    sendtype: Datatype,
-    recvbuf: OutChoice,
-    recvcount: i32,
-    recvtype: Datatype,
-    root: i32,
-    comm: Comm,
+    (sendbuf, sendcount, sendtype): Sent,
+    (recvbuf, recvcount, recvtype): Received,
+    (root, comm): Root,
 ) -> Result {
     let sent = Parts::Even(sendbuf, sendcount, sendtype);
     from_root(mpi, sent, Parts::Shared(recvbuf, recvcount, recvtype), root, comm)
@@ -203,15 +177,9 @@ pub fn scatter(
 
 pub fn scatterv(
     mpi: &mut Mpi,
-    sendbuf: Choice,
-    sendcounts: Array<i32>,
-    displs: Array<i32>,
-    sendtype: Datatype,
-    recvbuf: OutChoice,
-    recvcount: i32,
-    recvtype: Datatype,
-    root: i32,
-    comm: Comm,
+    (sendbuf, sendcounts, displs, sendtype): SentParts,
+    (recvbuf, recvcount, recvtype): Received,
+    (root, comm): Root,
 ) -> Result {
     let sent = Parts::Varied(sendbuf, sendcounts, displs, sendtype);
     from_root(mpi, sent, Parts::Shared(recvbuf, recvcount, recvtype), root, comm)
@@ -219,12 +187,8 @@ pub fn scatterv(
 
 pub fn allgather(
     mpi: &mut Mpi,
-    sendbuf: Choice,
-    sendcount: i32,
-    sendtype: Datatype,
-    recvbuf: OutChoice,
-    recvcount: i32,
-    recvtype: Datatype,
+    (sendbuf, sendcount, sendtype): Sent,
+    (recvbuf, recvcount, recvtype): Received,
     comm: Comm,
 ) -> Result {
     let sent = Parts::Shared(sendbuf, sendcount, sendtype);
@@ -233,13 +197,8 @@ pub fn allgather(
 
 pub fn allgatherv(
     mpi: &mut Mpi,
-    sendbuf: Choice,
-    sendcount: i32,
-    sendtype: Datatype,
-    recvbuf: OutChoice,
-    recvcounts: Array<i32>,
-    displs: Array<i32>,
-    recvtype: Datatype,
+    (sendbuf, sendcount, sendtype): Sent,
+    (recvbuf, recvcounts, displs, recvtype): ReceivedParts,
     comm: Comm,
 ) -> Result {
     let sent = Parts::Shared(sendbuf, sendcount, sendtype);
@@ -248,12 +207,8 @@ pub fn allgatherv(
 
 pub fn alltoall(
     mpi: &mut Mpi,
-    sendbuf: Choice,
-    sendcount: i32,
-    sendtype: Datatype,
-    recvbuf: OutChoice,
-    recvcount: i32,
-    recvtype: Datatype,
+    (sendbuf, sendcount, sendtype): Sent,
+    (recvbuf, recvcount, recvtype): Received,
     comm: Comm,
 ) -> Result {
     let sent = Parts::Even(sendbuf, sendcount, sendtype);
@@ -262,14 +217,8 @@ pub fn alltoall(
 
 pub fn alltoallv(
     mpi: &mut Mpi,
-    sendbuf: Choice,
-    sendcounts: Array<i32>,
-    sdispls: Array<i32>,
-    sendtype: Datatype,
-    recvbuf: OutChoice,
-    recvcounts: Array<i32>,
-    rdispls: Array<i32>,
-    recvtype: Datatype,
+    (sendbuf, sendcounts, sdispls, sendtype): SentParts,
+    (recvbuf, recvcounts, rdispls, recvtype): ReceivedParts,
     comm: Comm,
 ) -> Result {
     let sent = Parts::Varied(sendbuf, sendcounts, sdispls, sendtype);
@@ -295,14 +244,8 @@ pub fn alltoallw(
 
 pub fn neighbor_alltoallv(
     mpi: &mut Mpi,
-    sendbuf: Choice,
-    sendcounts: Array<i32>,
-    sdispls: Array<i32>,
-    sendtype: Datatype,
-    recvbuf: OutChoice,
-    recvcounts: Array<i32>,
-    rdispls: Array<i32>,
-    recvtype: Datatype,
+    (sendbuf, sendcounts, sdispls, sendtype): SentParts,
+    (recvbuf, recvcounts, rdispls, recvtype): ReceivedParts,
     comm: Comm,
 ) -> Result {
     let sent = Parts::Varied(sendbuf, sendcounts, sdispls, sendtype);
@@ -312,14 +255,8 @@ pub fn neighbor_alltoallv(
 
 pub fn ineighbor_alltoallv(
     mpi: &mut Mpi,
-    sendbuf: Choice,
-    sendcounts: Array<i32>,
-    sdispls: Array<i32>,
-    sendtype: Datatype,
-    recvbuf: OutChoice,
-    recvcounts: Array<i32>,
-    rdispls: Array<i32>,
-    recvtype: Datatype,
+    (sendbuf, sendcounts, sdispls, sendtype): SentParts,
+    (recvbuf, recvcounts, rdispls, recvtype): ReceivedParts,
     comm: Comm,
     request: Out<Request>,
 ) -> Result {

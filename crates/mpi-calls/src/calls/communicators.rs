@@ -128,8 +128,7 @@ pub fn comm_group(mpi: &mut Mpi, comm: Comm, group: Out<Group>) -> Result {
 pub fn group_incl(
     mpi: &mut Mpi,
     group: Group,
-    n: i32,
-    ranks: Array<i32>,
+    (n, ranks): RankList,
     newgroup: Out<Group>,
 ) -> Result {
     add_group(mpi, select(mpi.groups.get(group)?, &ranks.read(n)?)?, newgroup)
@@ -138,8 +137,7 @@ pub fn group_incl(
 pub fn group_excl(
     mpi: &mut Mpi,
     group: Group,
-    n: i32,
-    ranks: Array<i32>,
+    (n, ranks): RankList,
     newgroup: Out<Group>,
 ) -> Result {
     let all = mpi.groups.get(group)?;

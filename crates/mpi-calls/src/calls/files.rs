@@ -66,9 +66,7 @@ pub fn file_set_view(
 pub fn file_write_all(
     mpi: &mut Mpi,
     fh: File,
-    buf: Choice,
-    count: i32,
-    datatype: Datatype,
+    (buf, count, datatype): Sent,
     status: Out<Status>,
 ) -> Result {
     let buffer = mpi.buffer(buf, count, datatype)?;
@@ -81,9 +79,7 @@ pub fn file_write_all(
 pub fn file_read_all(
     mpi: &mut Mpi,
     fh: File,
-    buf: OutChoice,
-    count: i32,
-    datatype: Datatype,
+    (buf, count, datatype): Received,
     status: Out<Status>,
 ) -> Result {
     let buffer = mpi.buffer(buf, count, datatype)?;

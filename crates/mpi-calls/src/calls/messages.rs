@@ -2,20 +2,11 @@
 
 use super::prelude::*;
 use super::requests::poll;
-use crate::layout::Buffer;
 use crate::pending::Pending;
 
 const FROM_NOBODY: Status = Status::new(PROC_NULL, ANY_TAG, 0);
 
-pub fn send(
-    mpi: &mut Mpi,
-    buf: Choice,
-    count: i32,
-    datatype: Datatype,
-    dest: i32,
-    tag: i32,
-    comm: Comm,
-) -> Result {
+pub fn send(mpi: &mut Mpi, (buf, count, datatype): Sent, (dest, tag, comm): PeerAndTag) -> Result {
     let (buffer, comm) = (mpi.buffer(buf, count, datatype)?, mpi.comms.get(comm)?);
     if dest != PROC_NULL {
         mpi.matcher.send(comm.members[comm.check_rank(dest)?], comm.envelope(tag)?, &buffer.pack());
@@ -25,26 +16,20 @@ pub fn send(
 
 pub fn isend(
     mpi: &mut Mpi,
-    buf: Choice,
-    count: i32,
-    datatype: Datatype,
-    dest: i32,
-    tag: i32,
-    comm: Comm,
+    (buf, count, datatype): Sent,
+    (dest, tag, comm): PeerAndTag,
     request: Out<Request>,
 ) -> Result {
-    send(mpi, buf, count, datatype, dest, tag, comm)?;
+    send(mpi, (buf, count, datatype), (dest, tag, comm))?;
     Pending::Done(Status::EMPTY).defer(mpi, request)
 }
 
 fn send_synchronously(
     mpi: &mut Mpi,
-    buffer: &Buffer,
-    dest: i32,
-    tag: i32,
-    comm: Comm,
+    (buf, count, datatype): Sent,
+    (dest, tag, comm): PeerAndTag,
 ) -> Result<Pending> {
-    let comm = mpi.comms.get(comm)?;
+    let (buffer, comm) = (mpi.buffer(buf, count, datatype)?, mpi.comms.get(comm)?);
     if dest == PROC_NULL {
         return Ok(Pending::Done(Status::EMPTY));
     }
@@ -52,41 +37,25 @@ fn send_synchronously(
     mpi.matcher.send_synchronously(stream, envelope, &buffer.pack()).map(Pending::Receive)
 }
 
-pub fn ssend(
-    mpi: &mut Mpi,
-    buf: Choice,
-    count: i32,
-    datatype: Datatype,
-    dest: i32,
-    tag: i32,
-    comm: Comm,
-) -> Result {
-    let buffer = mpi.buffer(buf, count, datatype)?;
-    send_synchronously(mpi, &buffer, dest, tag, comm)?.wait(&mut mpi.matcher).map(drop)
+pub fn ssend(mpi: &mut Mpi, (buf, count, datatype): Sent, (dest, tag, comm): PeerAndTag) -> Result {
+    send_synchronously(mpi, (buf, count, datatype), (dest, tag, comm))?
+        .wait(&mut mpi.matcher)
+        .map(drop)
 }
 
 pub fn issend(
     mpi: &mut Mpi,
-    buf: Choice,
-    count: i32,
-    datatype: Datatype,
-    dest: i32,
-    tag: i32,
-    comm: Comm,
+    (buf, count, datatype): Sent,
+    (dest, tag, comm): PeerAndTag,
     request: Out<Request>,
 ) -> Result {
-    let buffer = mpi.buffer(buf, count, datatype)?;
-    send_synchronously(mpi, &buffer, dest, tag, comm)?.defer(mpi, request)
+    send_synchronously(mpi, (buf, count, datatype), (dest, tag, comm))?.defer(mpi, request)
 }
 
 fn post(
     mpi: &mut Mpi,
-    buf: Choice,
-    count: i32,
-    datatype: Datatype,
-    source: i32,
-    tag: i32,
-    comm: Comm,
+    (buf, count, datatype): Sent,
+    (source, tag, comm): PeerAndTag,
 ) -> Result<Pending> {
     let buffer = mpi.buffer(buf, count, datatype)?;
     Ok(match mpi.comms.get(comm)?.pattern(source, tag)? {
@@ -97,51 +66,39 @@ fn post(
 
 pub fn recv(
     mpi: &mut Mpi,
-    buf: OutChoice,
-    count: i32,
-    datatype: Datatype,
-    source: i32,
-    tag: i32,
-    comm: Comm,
+    (buf, count, datatype): Received,
+    (source, tag, comm): PeerAndTag,
     status: Out<Status>,
 ) -> Result {
-    status.set(post(mpi, buf, count, datatype, source, tag, comm)?.wait(&mut mpi.matcher)?);
+    status.set(post(mpi, (buf, count, datatype), (source, tag, comm))?.wait(&mut mpi.matcher)?);
     Ok(())
 }
 
 pub fn irecv(
     mpi: &mut Mpi,
-    buf: OutChoice,
-    count: i32,
-    datatype: Datatype,
-    source: i32,
-    tag: i32,
-    comm: Comm,
+    (buf, count, datatype): Received,
+    (source, tag, comm): PeerAndTag,
     request: Out<Request>,
 ) -> Result {
-    post(mpi, buf, count, datatype, source, tag, comm)?.defer(mpi, request)
+    post(mpi, (buf, count, datatype), (source, tag, comm))?.defer(mpi, request)
 }
 
 pub fn sendrecv(
     mpi: &mut Mpi,
-    sendbuf: Choice,
-    sendcount: i32,
-    sendtype: Datatype,
+    (sendbuf, sendcount, sendtype): Sent,
     dest: i32,
     sendtag: i32,
-    recvbuf: OutChoice,
-    recvcount: i32,
-    recvtype: Datatype,
+    (recvbuf, recvcount, recvtype): Received,
     source: i32,
     recvtag: i32,
     comm: Comm,
     status: Out<Status>,
 ) -> Result {
-    send(mpi, sendbuf, sendcount, sendtype, dest, sendtag, comm)?;
-    recv(mpi, recvbuf, recvcount, recvtype, source, recvtag, comm, status)
+    send(mpi, (sendbuf, sendcount, sendtype), (dest, sendtag, comm))?;
+    recv(mpi, (recvbuf, recvcount, recvtype), (source, recvtag, comm), status)
 }
 
-pub fn probe(mpi: &mut Mpi, source: i32, tag: i32, comm: Comm, status: Out<Status>) -> Result {
+pub fn probe(mpi: &mut Mpi, (source, tag, comm): PeerAndTag, status: Out<Status>) -> Result {
     let pattern = mpi.comms.get(comm)?.pattern(source, tag)?;
     status.set(pattern.map_or(Ok(FROM_NOBODY), |it| mpi.matcher.probe(&it))?);
     Ok(())
@@ -149,15 +106,13 @@ pub fn probe(mpi: &mut Mpi, source: i32, tag: i32, comm: Comm, status: Out<Statu
 
 pub fn iprobe(
     mpi: &mut Mpi,
-    source: i32,
-    tag: i32,
-    comm: Comm,
+    (source, tag, comm): PeerAndTag,
     flag: Out<Flag>,
     status: Out<Status>,
 ) -> Result {
     let pattern = mpi.comms.get(comm)?.pattern(source, tag)?;
     let has_come = |mpi: &Mpi| pattern.map_or(Ok(true), |it| Ok(mpi.matcher.peek(&it).is_some()));
-    if poll(mpi, flag, has_come)? { probe(mpi, source, tag, comm, status) } else { Ok(()) }
+    if poll(mpi, flag, has_come)? { probe(mpi, (source, tag, comm), status) } else { Ok(()) }
 }
 
 pub fn get_count(mpi: &mut Mpi, status: In<Status>, datatype: Datatype, count: Out<i32>) -> Result {

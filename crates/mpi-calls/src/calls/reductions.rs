@@ -4,14 +4,7 @@ use super::prelude::*;
 use crate::pending::Pending;
 use crate::reduction::{Combiner, Reduction};
 
-fn reduction(
-    mpi: &Mpi,
-    sendbuf: Choice,
-    recvbuf: OutChoice,
-    count: i32,
-    datatype: Datatype,
-    op: Op,
-) -> Result<Reduction> {
+fn reduction(mpi: &Mpi, (sendbuf, recvbuf, count, datatype, op): Operands) -> Result<Reduction> {
     let input =
         mpi.buffer(if sendbuf.is_in_place() { recvbuf } else { sendbuf }, count, datatype)?;
     Ok(Reduction { combiner: *mpi.operators.get(op)?, datatype, input })
@@ -24,47 +17,34 @@ fn combine(mpi: &mut Mpi, reduction: &Reduction, comm: Comm) -> Result<Vec<u8>> 
 
 pub fn allreduce(
     mpi: &mut Mpi,
-    sendbuf: Choice,
-    recvbuf: OutChoice,
-    count: i32,
-    datatype: Datatype,
-    op: Op,
+    (sendbuf, recvbuf, count, datatype, op): Operands,
     comm: Comm,
 ) -> Result {
-    let reduction = reduction(mpi, sendbuf, recvbuf, count, datatype, op)?;
+    let reduction = reduction(mpi, (sendbuf, recvbuf, count, datatype, op))?;
     mpi.buffer(recvbuf, count, datatype)?.unpack(&combine(mpi, &reduction, comm)?);
     Ok(())
 }
 
 pub fn reduce(
     mpi: &mut Mpi,
-    sendbuf: Choice,
-    recvbuf: OutChoice,
-    count: i32,
-    datatype: Datatype,
-    op: Op,
-    root: i32,
-    comm: Comm,
+    (sendbuf, recvbuf, count, datatype, op): Operands,
+    (root, comm): Root,
 ) -> Result {
     let own = mpi.comms.get(comm)?;
     if own.check_rank(root)? == own.rank {
-        return allreduce(mpi, sendbuf, recvbuf, count, datatype, op, comm);
+        return allreduce(mpi, (sendbuf, recvbuf, count, datatype, op), comm);
     }
-    combine(mpi, &reduction(mpi, sendbuf, sendbuf, count, datatype, op)?, comm).map(drop)
+    combine(mpi, &reduction(mpi, (sendbuf, sendbuf, count, datatype, op))?, comm).map(drop)
 }
 
 /// Each rank sends its value to every rank, so the messages grow as the square of the ranks.
 pub fn iallreduce(
     mpi: &mut Mpi,
-    sendbuf: Choice,
-    recvbuf: OutChoice,
-    count: i32,
-    datatype: Datatype,
-    op: Op,
+    (sendbuf, recvbuf, count, datatype, op): Operands,
     comm: Comm,
     request: Out<Request>,
 ) -> Result {
-    let reduction = reduction(mpi, sendbuf, recvbuf, count, datatype, op)?;
+    let reduction = reduction(mpi, (sendbuf, recvbuf, count, datatype, op))?;
     let (result, ranks) = (mpi.buffer(recvbuf, count, datatype)?, 0..mpi.comms.get(comm)?.size());
     let sends = ranks.clone().map(|to| (to, reduction.input.clone()));
     let exchange = mpi.collective(comm)?.exchange(sends, ranks.map(|from| (from, None)))?;
