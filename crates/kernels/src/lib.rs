@@ -22,6 +22,8 @@ use stencil_model::{
     CHECKSUM_KERNEL, Kernel, KernelError, KernelLoader, KernelSource, KernelSpec, Registry, Schema,
 };
 
+#[cfg(fuzzing)]
+pub use files::fuzzing;
 pub use files::{
     AttemptCheck, FileRequest, KeptFiles, check_attempts_with, delete_copies, list_copies_in,
     store_of_marks,

@@ -8,6 +8,9 @@
 //! or [`Observer::observe_thread`]. The programs that it then starts report to the same observer.
 
 mod exemptions;
+#[cfg(any(test, fuzzing))]
+#[path = "tests/fuzzing.rs"]
+pub mod fuzzing;
 mod gate;
 mod library;
 mod observer;

@@ -69,9 +69,15 @@ impl Copy {
         let mut len = [0; 2];
         file.read_exact_at(&mut len, end)?;
         let mut bytes = vec![0; u16::from_le_bytes(len).into()];
-        let start = end.saturating_sub(bytes.len() as u64);
+        let damaged = || io::Error::other(format!("its copy `{}` is damaged", place.display()));
+        let start = end.checked_sub(bytes.len() as u64).ok_or_else(damaged)?;
         file.read_exact_at(&mut bytes, start)?;
-        Ok(Some(Self { place, trailer: postcard::from_bytes(&bytes).map_err(io::Error::other)? }))
+        let is_whole = |it: &Trailer| match it.original {
+            Original::File { len, .. } => len == start,
+            _ => start == 0,
+        };
+        let trailer = postcard::from_bytes(&bytes).ok().filter(is_whole);
+        Ok(Some(Self { trailer: trailer.ok_or_else(damaged)?, place }))
     }
 
     /// Gives the copy at `place` the time of its file as a task has left it, or none while a task

@@ -6,6 +6,9 @@
 
 mod copy;
 mod fence;
+#[cfg(any(test, fuzzing))]
+#[path = "tests/fuzzing.rs"]
+pub mod fuzzing;
 mod kept;
 mod ledger;
 mod monitor;
