@@ -60,6 +60,7 @@ nav:
       - docs/python-kernels.md
       - docs/fields.md
       - docs/meshes.md
+      - docs/coupling.md
       - docs/control-flow.md
       - docs/files.md
       - docs/forcing.md

@@ -29,6 +29,7 @@ from stencil.library import include_folder as include_folder
 from stencil.meshes import Mesh as Mesh
 from stencil.meshes import Table as Table
 from stencil.output import Output as Output
+from stencil.regridding import Regridder as Regridder
 from stencil.state import State as State
 from stencil.task import TASK as TASK
 from stencil.task import List as List

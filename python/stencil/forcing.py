@@ -5,7 +5,6 @@ from __future__ import annotations
 import glob
 import os
 from collections.abc import Iterable
-from copy import deepcopy
 from dataclasses import dataclass, replace
 from typing import TypeAlias, get_args
 
@@ -15,7 +14,7 @@ from stencil import _native
 from stencil._driver import venue
 from stencil._driver.core import GridCore
 from stencil._driver.notebook import Described
-from stencil._io.axes import Alignment, Axes
+from stencil._io.axes import Axes
 from stencil._io.cf import Time
 from stencil._io.formats import open_variable
 from stencil._io.input import Target
@@ -178,11 +177,8 @@ def _regridding(
     weights, source, target = Weights.scan(path)
     layout, count = field.layout, len(field.layout.split)
     cells = tuple(layout.shape[it] for it in layout.split)
-    alignment = Alignment((), tuple(range(count)), (None,) * count)
-    if options.align and target.labels:
-        alignment = deepcopy(axes).align(target.labels, axes.dims, target.what)
-    target_shape = tuple(cells[alignment.order.index(it)] for it in range(count))
-    target.check(target_shape, f"`{field.name}`")
+    known = axes if options.align else None
+    target_shape, alignment = target.match(cells, known, f"`{field.name}`")
     with open_variable(first_file, options.variable) as stored:
         shape = source.shape or stored.shape[-count:]
         source.check(shape, f"`{options.variable}` in {first_file}")

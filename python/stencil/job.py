@@ -34,6 +34,7 @@ from stencil.fields import LocalField, TiledField, swap
 from stencil.launches import Argument, Kernel, Launcher, padded, write
 from stencil.meshes import Mesh
 from stencil.output import Output, take_inheritance
+from stencil.regridding import Points, Regridder
 from stencil.state import State, resumable_steps
 from stencil.topologies import Edges, Graph, Grid, Subset
 from stencil.values import Bins, Value, Variable, Vector
@@ -282,6 +283,28 @@ class Job(JobCore):
         nodes = next(map(np.size, coords.get("nodes", {}).values()), None)
         connectivity = Connectivity(cells, edges, start_index, fill_value, nodes)
         return Mesh(self, name, connectivity, parts, halo, dims, coords, cost)
+
+    def regridder(
+        self,
+        source: Points,
+        target: Points,
+        *,
+        weights: str | os.PathLike[str],
+        land: float | None = None,
+        fill: float | None = np.nan,
+        align: bool = True,
+    ) -> Regridder:
+        """Declares a map from one grid or mesh to another. Call it with a field of each.
+
+        Args:
+            source: A grid, a mesh, or a field, which stands for the points at which it lies.
+            target: The same.
+            weights: A file of ESMF or SCRIP weights. Only the driver reads it.
+            land: What the source's land counts as. By default, weights that read land are refused.
+            fill: What cells with no weight get. With None they keep their values.
+            align: Whether grids are matched to the file by their coordinates, or else by position.
+        """
+        return Regridder(self, (source, target), venue.resolve(weights), fill, land, align)
 
     def graph(
         self,

@@ -105,11 +105,11 @@ impl Structure {
             let field = || schema.field(channel.field).name.clone();
             let twice = || ModelError::HaloTwice { kernel: kernel(), field: field() };
             require(!launch.halos[..index].contains(channel), twice)?;
+            let has_lists = matches!(schema.topology(channel.topology), Topology::Indexed(_));
             if let Layout::Tiled(Tiled { grid, .. }) = schema.field(channel.field).layout {
                 let foreign = || ModelError::ForeignGrid { kernel: kernel(), field: field() };
-                require(grid == channel.topology, foreign)?;
+                require(grid == channel.topology || has_lists, foreign)?;
             } else if let Some((meshed, _)) = schema.meshed(channel.field) {
-                let has_lists = matches!(schema.topology(channel.topology), Topology::Indexed(_));
                 require(has_lists && !meshed.is_table, || {
                     ModelError::Malformed(
                         "only lists of indices exchange a mesh's fields, and never its tables",
@@ -174,7 +174,7 @@ impl Structure {
     }
 
     /// A job's topologies are all automatic grids with the same tile counts, or none of them is.
-    /// Those that gather output do not count.
+    /// Lists of indices, and those that gather output, do not count.
     fn check_topology(&self, topology: &Topology) -> Checked {
         if let Topology::Indexed(lists) = topology {
             return require(lists.is_sound(), || {
@@ -185,7 +185,9 @@ impl Structure {
         if let Topology::Grid(grid) = topology {
             auto_tiles = grid.auto.then_some(&grid.tiles[..]);
         }
-        let is_first = self.schema().topologies.is_empty() && self.partitions().is_empty();
+        // A mesh's partitions may come first.
+        let is_first = self.schema().first_grid_or_graph().is_none()
+            && (self.partitions().is_empty() || !self.schema().mesh_parts().is_empty());
         require(
             is_first || *topology == Topology::Gather || auto_tiles == self.schema().auto_tiles(),
             || {

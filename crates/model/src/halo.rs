@@ -32,6 +32,9 @@ pub fn cut(
             (Some(tile), Topology::Grid(grid)) => {
                 tile.read_strip(grid, link.side, stored, &mut halo.data);
             }
+            (Some(tile), Topology::Indexed(lists)) => {
+                tile.gather(lists.sent(partition, link.neighbour), stored, &mut halo.data);
+            }
             (None, Topology::Indexed(lists)) if let Some(piece) = piece => {
                 piece.gather(lists.sent(partition, link.neighbour), stored, &mut halo.data);
             }

@@ -262,8 +262,12 @@ impl Schema {
 
     /// The tile counts of all the job's grids, if they are automatic.
     pub fn auto_tiles(&self) -> Option<&[u32]> {
-        let Topology::Grid(grid) = self.topologies.first()? else { return None };
+        let Topology::Grid(grid) = self.first_grid_or_graph()? else { return None };
         grid.auto.then_some(&grid.tiles)
+    }
+
+    pub(crate) fn first_grid_or_graph(&self) -> Option<&Topology> {
+        self.topologies.iter().find(|it| matches!(it, Topology::Grid(_) | Topology::Graph))
     }
 
     /// The size of `field` as stored in `partition`, unless kernels may change it.

@@ -126,6 +126,32 @@ impl Tile {
         self.read(&strip, stored, out);
     }
 
+    /// Appends to `out` these `points`, which are row-major indices into the interior. Each comes
+    /// with all of each unsplit axis. An index beyond the interior wraps around.
+    pub(crate) fn gather(&self, points: &[u32], stored: &[u8], out: &mut Buffer) {
+        // A point's items lie in runs of `cell_bytes`, at these distances from its first.
+        let (mut runs, mut strides, mut stride) = (vec![0], PerAxis::default(), self.cell_bytes);
+        for axis in (0..self.axes).rev() {
+            (strides[axis], stride) = (stride, stride * self.padded(axis));
+            let repeat = |nth| runs.iter().map(move |run| nth * stride + run);
+            runs = (0..self.repeats[axis]).flat_map(repeat).collect();
+            stride *= self.repeats[axis];
+        }
+        let bytes = self.cell_bytes;
+        let targets = out.grow_for_overwrite(points.len() * runs.len() * bytes);
+        let mut targets = targets.chunks_exact_mut(bytes.max(1));
+        for &point in points {
+            let (mut rest, mut first) = (point as usize, 0);
+            for axis in (0..self.axes).rev() {
+                first += (rest % self.extent[axis] + self.width) * strides[axis];
+                rest /= self.extent[axis];
+            }
+            for (run, target) in runs.iter().zip(&mut targets) {
+                target.copy_from_slice(&stored[first + run..][..bytes]);
+            }
+        }
+    }
+
     /// Overwrites the margin on `side` with a neighbour's strip, or with zeros if there is none.
     /// Ghost cells are left alone.
     pub fn write_margin(&self, grid: &Grid, side: Side, stored: &mut [u8], strip: Option<&[u8]>) {

@@ -121,6 +121,12 @@ class JobCore(Described):
             )
         if any(grid._is_mesh and it < prod(grid.tiles) for grid in self._grids for it in remove):
             raise BadInput("an edit cannot remove a part of a mesh; launch `over` a subset instead")
+        for grid in self._grids:
+            if grid._is_regridded and (edited := grid._among([*remove, *add])):
+                raise BadInput(
+                    f"partition {edited[0]} is a tile of a grid that has a regridder, so no edit "
+                    "can add or remove it; mark it as sea in the mask, and launch `over` a subset"
+                )
         outputs = self._outputs if remove or add else []
         # A record is written by the tiles that it was taken from.
         for output in outputs:
@@ -152,8 +158,11 @@ class GridCore(TopologyCore):
     _field_type: Callable[..., Any]
     _tiling: Tiling
     _axes: Axes
+    _periodic: tuple[bool, ...]
     _land: Array | None
     _is_mesh = False
+    _is_regridded = False
+    """Whether it is the source or the target of a regridder."""
     _left_out: frozenset[int] = frozenset()
     """The tiles that its mask has left out."""
     _foreign: frozenset[int] = frozenset()

@@ -10,6 +10,7 @@ from __future__ import annotations
 import hashlib
 from collections.abc import Iterator
 from contextlib import contextmanager
+from copy import deepcopy
 from dataclasses import dataclass
 from math import prod
 from typing import NamedTuple
@@ -17,6 +18,7 @@ from typing import NamedTuple
 import numpy as np
 
 from stencil._io import cf
+from stencil._io.axes import Alignment, Axes
 from stencil._io.formats import Stored, open_variable
 from stencil._io.labels import Coordinate, Labels
 from stencil.errors import BadInput
@@ -56,9 +58,23 @@ class Side(NamedTuple):
 
     def check(self, shape: tuple[int, ...], other: str) -> None:
         """Fails unless it can be the grid of `other`, which has this shape."""
+        if self.shape and self.cells_min > prod(self.shape):
+            cells = f"cell {self.cells_min} of {self.what}, which has {prod(self.shape)}"
+            raise BadInput(f"a weight names {cells}; make the file again")
         if self.shape not in (None, shape) or self.cells_min > prod(shape):
             own = f"shape {self.shape}" if self.shape else f"at least {self.cells_min} cells"
             raise BadInput(f"{self.what} has {own}, but {other} has {shape}")
+
+    def match(
+        self, shape: tuple[int, ...], axes: Axes | None, other: str
+    ) -> tuple[tuple[int, ...], Alignment]:
+        """Its own shape, and how to rearrange it to suit `other`. With no `axes`, by position."""
+        alignment = Alignment((), tuple(range(len(shape))), (None,) * len(shape))
+        if axes and self.labels and len(self.labels.dims) == len(shape):
+            alignment = deepcopy(axes).align(self.labels, axes.dims, self.what)
+        own = tuple(shape[alignment.order.index(it)] for it in range(len(shape)))
+        self.check(own, other)
+        return own, alignment
 
 
 class Links(NamedTuple):
@@ -75,14 +91,23 @@ class Links(NamedTuple):
     def nbytes(self) -> int:
         return self.targets.nbytes + self.sources.nbytes + self.factors.nbytes
 
-    def apply(self, items: Array) -> Array:
-        """Maps `items`, whose last axis is what `sources` indexes. A cell with no link gets NaN."""
-        count = prod(self.shape)
-        mapped = np.empty((*items.shape[:-1], count))
+    def unlinked(self) -> Array:
+        """Whether each cell, flattened, has no link."""
+        counts: Array = np.bincount(self.targets, minlength=prod(self.shape))
+        return ~counts.astype(bool)
+
+    def sums(self, items: Array) -> Array:
+        """Maps the last axis of `items`, which `sources` indexes, to the flattened cells."""
+        mapped = np.empty((*items.shape[:-1], count := prod(self.shape)))
         for level in np.ndindex(items.shape[:-1]):
-            terms = self.factors * items[level][self.sources]
+            terms = self.factors * items[level].take(self.sources)
             mapped[level] = np.bincount(self.targets, terms, count)
-        mapped[..., np.bincount(self.targets, minlength=count) == 0] = np.nan
+        return mapped
+
+    def apply(self, items: Array) -> Array:
+        """Like `sums`, but the cells have their shape, and one with no link gets NaN."""
+        mapped = self.sums(items)
+        mapped[..., self.unlinked()] = np.nan
         return mapped.reshape(*items.shape[:-1], *self.shape)
 
 
@@ -162,7 +187,10 @@ class _File:
     def block(self, start: int) -> tuple[list[Array], bytes]:
         """The source cells, target cells and factors of some links, and a digest of those."""
         span = slice(start, start + _BLOCK_LINKS)
-        arrays = [np.asarray(it.items[span], np.int64) - 1 for it in self._cells]
+        given = [np.asarray(it.items[span]) for it in self._cells]
+        if any(it.dtype.kind == "f" and (it != np.round(it)).any() for it in given):
+            raise BadInput(f"{self._path} must count its cells from 1, in whole numbers")
+        arrays = [it.astype(np.int64) - 1 for it in given]
         factors = np.ravel(self.factors.items[span])
         arrays.append(cf.decode_items(factors, self.factors.attrs, self._path).astype(float))
         return arrays, hashlib.sha256(b"".join(it.tobytes() for it in arrays)).digest()

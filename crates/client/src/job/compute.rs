@@ -30,7 +30,11 @@ impl Job {
             whole_tiles: launch.whole_tiles,
             ..Default::default()
         };
-        checked.receives = self.structure.schema().mailboxes(&checked.halos).collect();
+        let schema = self.structure.schema();
+        checked.receives = schema.mailboxes(&checked.halos).collect();
+        // Automatic tiles may be divided, but not the parts of a mesh beside them.
+        checked.whole_tiles |= schema.auto_tiles().is_some()
+            && checked.reads.iter().chain(&checked.writes).any(|&it| schema.meshed(it).is_some());
         self.structure.check_launch(&checked)?;
         let asked = checked.over;
         checked.over = self.narrow(&checked)?;

@@ -48,8 +48,14 @@ impl Job {
 
     /// Adds and removes partitions and edges, at any point of the job.
     pub fn edit(&mut self, edit: Edit) -> Result<()> {
-        // With automatic tiles, the only edges are those that gather output.
-        let has_partitions = !(edit.add.is_empty() && edit.remove.is_empty());
+        // With automatic tiles, an edit only adds a mesh's parts, or edges that gather output.
+        let is_part = |id: &PartitionId| {
+            let owns_cells =
+                |it: &IndexLists| it.parts().get(id.index()).is_some_and(|it| it.cells > 0);
+            let mut topologies = self.structure.schema().topologies.iter();
+            topologies.any(|it| matches!(it, Topology::Indexed(lists) if owns_cells(lists)))
+        };
+        let has_partitions = !(edit.add.iter().all(is_part) && edit.remove.is_empty());
         if has_partitions && self.structure.schema().auto_tiles().is_some() {
             return Err(ModelError::NeedsFixedTiles("an edit names partitions".into()).into());
         }
