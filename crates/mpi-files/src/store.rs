@@ -34,6 +34,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use stencil_paths::Gate;
+pub use stencil_paths::stores::{entries, if_there, unless};
 use stencil_paths::stores::{is_trusted, name_for, outermost};
 
 pub const PREFIX: &str = ".stencil-ranks-";
@@ -100,19 +102,15 @@ impl Store {
 
     /// Another way to an absolute path, which closes when a later attempt begins.
     pub fn gated(&self, path: &Path) -> PathBuf {
-        let mut gated = self.gate().into_os_string();
-        gated.push(path);
-        gated.into()
+        self.gate().to(path)
     }
 
-    fn gate(&self) -> PathBuf {
-        self.root.join(format!("gate-{}", self.attempt))
+    fn gate(&self) -> Gate {
+        Gate::at(self.root.join(format!("gate-{}", self.attempt)))
     }
 
     pub fn check_gate(&self) -> Result<()> {
-        // NFS refreshes what it knows of a folder when that is opened.
-        let is_open = File::open(&self.root).and_then(|_| self.gate().symlink_metadata());
-        is_open.map(drop).with_context(|| self.why_closed())
+        self.gate().check().with_context(|| self.why_closed())
     }
 
     pub fn why_closed(&self) -> String {
@@ -124,10 +122,10 @@ impl Store {
         let gates = || entries(&self.root, "gate").with_context(|| self.why_closed());
         let is_latest = || anyhow::Ok(gates()?.iter().all(|it| it.0[0] <= self.attempt));
         ensure!(is_latest()?, self.why_closed());
-        unless(ErrorKind::AlreadyExists, symlink("/", self.gate()))?;
+        self.gate().open()?;
         ensure!(is_latest()?, self.why_closed());
-        for (_, gate) in gates()?.iter().filter(|it| it.0[0] < self.attempt) {
-            unless(ErrorKind::NotFound, fs::remove_file(gate))?;
+        for (_, gate) in gates()?.into_iter().filter(|it| it.0[0] < self.attempt) {
+            Gate::at(gate).close()?;
         }
         Ok(())
     }
@@ -245,25 +243,6 @@ pub fn read_note<T: DeserializeOwned>(place: &Path) -> Result<Option<(PathBuf, T
     note.with_context(|| format!("`{}` is damaged", place.display())).map(Some)
 }
 
-/// The numbers in a name, with 0 for any that it lacks, and its whole path.
-pub type Entry = ([u64; 3], PathBuf);
-
-/// The entries of one kind in a folder, in order.
-pub fn entries(folder: &Path, kind: &str) -> io::Result<Vec<Entry>> {
-    let mut found = Vec::new();
-    for entry in fs::read_dir(folder)? {
-        let name = entry?.file_name();
-        let mut words = name.to_str().unwrap_or_default().split('-');
-        if words.next() == Some(kind) {
-            let numbers =
-                [(); 3].map(|()| words.next().and_then(|it| it.parse().ok()).unwrap_or(0));
-            found.push((numbers, folder.join(name)));
-        }
-    }
-    found.sort_unstable();
-    Ok(found)
-}
-
 /// A number that two processes share if they mean the same by a process id.
 pub fn this_machine() -> io::Result<u64> {
     let mut name = fs::read_link("/proc/self/ns/pid")?;
@@ -289,18 +268,4 @@ pub fn make_folder(path: &Path) -> io::Result<()> {
 
 pub fn sync(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
-}
-
-/// Counts one kind of error as a success.
-pub fn unless(kind: ErrorKind, result: io::Result<()>) -> io::Result<()> {
-    result.or_else(|error| if error.kind() == kind { Ok(()) } else { Err(error) })
-}
-
-/// Tells a path that leads nowhere from other failures.
-pub fn if_there<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
-        Err(it) if it.raw_os_error() == Some(libc::ELOOP) => Ok(None),
-        other => other.map(Some),
-    }
 }
