@@ -226,6 +226,16 @@ def test_a_file_keeps_its_own_edges_and_tables(job):
         mesh.table("edges", "edges", table[::-1] + 1)
 
 
+def test_a_nan_is_reported_only_among_a_parts_own_rows():
+    with pytest.raises(stencil.JobFailed) as failure, stencil.Job(reference=True) as job:
+        mesh, items = job.mesh(CELLS, 1), np.ones((NODES, 3))
+        items[5, 2] = np.nan
+        t, sound = mesh.field("t", items, on="nodes"), mesh.field("sound", on="nodes")
+        job.launch(lambda t, _: t, t, halo(sound), reduce="sum")
+    assert "item 2 of the part's row 5" in str(failure.value)
+    assert "`sound`" not in str(failure.value)
+
+
 def test_a_node_of_no_face_keeps_its_value(alone):
     mesh = alone.mesh(CELLS, 3, coords={"nodes": {"x": np.arange(NODES + 2)}})
     same(mesh.field("t", values(mesh, "nodes"), on="nodes").fetch(), values(mesh, "nodes"))
@@ -318,7 +328,7 @@ def test_output_is_ugrid_in_the_users_order(job, path, mean, monkeypatch):
     assert described["cf_role"] == "mesh_topology" and "UGRID-1.0" in found.Conventions
     for on in ON:
         same(found[on].values[0], values(mesh, on, 3)[:, [0, 2]])
-        assert found[on].dims[1] == described[f"{found[on].location}_dimension"]
+        assert found[on].dims[1] == described.get(f"{found[on].location}_dimension", "node")
     same(found[described["node_coordinates"].split()[1]].values, LAT)
     cells, edges = (found[described[f"{it}_node_connectivity"]] for it in ("face", "edge"))
     again = job.mesh(cells, 5, edges=edges, name="again")

@@ -23,7 +23,6 @@ pub(crate) fn run(task: &mut Task<'_>) -> Result<(), KernelError> {
     let partition = task.partition;
     if (first.i64()..=last.i64()).contains(&partition.0.into()) {
         for (&field, stored) in task.launch.reads.iter().zip(task.reads) {
-            let stored = task.schema.without_halo(field, partition, stored);
             let term = term(&task.contents(field, stored), partition);
             task.reductions[0].add(term);
         }

@@ -143,7 +143,7 @@ impl Task<'_> {
             Some(tile) => {
                 self.schema.interior(field, &tile, &stored[self.window(field, stored.len())])
             }
-            None => stored.into(),
+            None => self.schema.without_halo(field, self.partition, stored).into(),
         };
         match self.schema.canonical(field, &items) {
             Cow::Borrowed(_) => items,

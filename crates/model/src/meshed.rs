@@ -76,7 +76,7 @@ impl Schema {
     }
 
     /// The state among the `stored` bytes of a field that is not tiled.
-    pub fn without_halo<'a>(
+    pub(crate) fn without_halo<'a>(
         &self,
         field: FieldId,
         partition: PartitionId,

@@ -33,6 +33,10 @@ impl Task<'_> {
         let spans: Vec<_> = match (&field.layout, self.tile(id)) {
             (Layout::Tiled(tiled), Some(tile)) => tiled.spans(&tile).collect(),
             (Layout::Array { shape, .. }, _) => shape.iter().map(|&len| 0..len as usize).collect(),
+            (Layout::Meshed(meshed), _) => {
+                let items = meshed.shape[1..].iter().product::<u64>() as usize;
+                return format!("item {} of the part's row {}", nth % items, nth / items);
+            }
             _ => return nth.to_string(),
         };
         let (mut index, mut rest) = (vec![String::new(); spans.len()], nth);

@@ -69,6 +69,40 @@ fn expect(statement: Statement, words: Option<&str>) {
 }
 
 #[test]
+fn meshes() {
+    let lists = IndexLists::new(&[2, 1], [(PartitionId(0), PartitionId(1), vec![1])]).unwrap();
+    let (own, numbers, salt) = (TopologyId(0), FieldId(0), FieldId(1));
+    let (dtype, shape) = (Dtype::I32, vec![3]);
+    let plain = Meshed { dtype, lists: own, shape, numbers, owners_digest: 0, is_table: false };
+    let mut structure = Structure::default();
+    for change in [
+        Change::Declare(Declaration::Topology(Topology::Indexed(lists.into()))),
+        Change::Declare(Declaration::Topology(Topology::Graph)),
+        field("numbers", Layout::Meshed(Meshed { is_table: true, ..plain.clone() })),
+        field("salt", Layout::Meshed(plain.clone())),
+        kernel(KernelSource::Builtin),
+    ] {
+        structure.check_change(&change).unwrap();
+        structure.apply(&change);
+    }
+    let declare = |meshed| structure.check_change(&field("new", Layout::Meshed(meshed)));
+    for (outcome, words) in [
+        (declare(Meshed { lists: GRAPH, ..plain.clone() }), "only lists of indices"),
+        (declare(Meshed { lists: TopologyId(2), ..plain.clone() }), "not declared"),
+        (declare(Meshed { shape: vec![], ..plain.clone() }), "its first axis"),
+        (declare(Meshed { shape: vec![4], ..plain.clone() }), "its first axis"),
+        (declare(Meshed { shape: vec![3, u64::MAX], ..plain.clone() }), "over 1 TiB"),
+        (declare(Meshed { numbers: salt, ..plain.clone() }), "needs a table"),
+        (declare(Meshed { numbers: FieldId(3), is_table: true, ..plain.clone() }), "needs a table"),
+        (structure.check_launch(&launch(&[numbers], &[], &[(numbers, own)])), "never its tables"),
+        (structure.check_launch(&launch(&[salt], &[], &[(salt, GRAPH)])), "only lists of indices"),
+        (structure.check_launch(&launch(&[], &[], &[(salt, own)])), "`salt`"),
+    ] {
+        assert!(outcome.as_ref().is_err_and(|it| it.to_string().contains(words)), "{outcome:?}");
+    }
+}
+
+#[test]
 fn changes() {
     let cases = [
         (field("salt", tiled(GRID, &[2, 1, 5])), None),
