@@ -33,7 +33,10 @@ class Task:
     def index(self) -> tuple[slice, ...]:
         """This tile's place in a global array: `whole[task.index]` has the tile's shape."""
         if not self._spans:
-            raise BadInput("a task has a tile only if its launch takes a field of a grid; pass one")
+            raise BadInput(
+                "a task has a tile only if its launch takes a field of a grid; pass one, or on a "
+                "mesh pass mesh.numbers(...)"
+            )
         return tuple(slice(start, stop) for start, stop in self._spans)
 
     @property

@@ -82,14 +82,13 @@ def add_ugrid(contents: Contents, name: str, mesh: Connectivity, axes: dict[On, 
                 contents.add_coordinate(coordinate, [dim], values, its_attrs)
         if each.places:
             attrs[f"{one}_coordinates"] = " ".join(each.places)
-        attrs[f"{one}_dimension"] = dim
         if on != "nodes":
             role, table = f"{one}_node_connectivity", f"{name}_{one}_nodes"
             own = {"cf_role": role, "start_index": 0} | (
                 {"_FillValue": NONE} if on == "faces" else {}
             )
             contents.add_coordinate(table, [dim, f"{one}_corner"], mesh.table(on, "nodes"), own)
-            attrs[role] = table
+            attrs |= {role: table, f"{one}_dimension": dim}
     contents.add_coordinate(name, [], np.array(0, np.int32), attrs)
     conventions = contents.attrs["/"].get("Conventions", "").split()
     contents.attrs["/"]["Conventions"] = " ".join(dict.fromkeys([*conventions, "UGRID-1.0"]))
