@@ -159,20 +159,25 @@ def _was_deleted(h, job, pack, t):
     )
 
 
+def whole_at(h: History, job: str, packs: list) -> float:
+    """When each of the packs first had a copy."""
+    return max(min(copy.born for copy in h.job_copies(job)[pack]) for pack in packs)
+
+
 def looks_acknowledged(h, job, event, packs):
-    """Whether the job had gone on from its wait for those packs, or had said that it would, or
+    """Whether the job had waited for those packs and then gone on, or had said that it would, or
     they lacked a third copy."""
-    whole, t, step = (
-        max(min(copy.born for copy in h.job_copies(job)[pack]) for pack in packs),
-        when(event),
-        event["iteration"],
-    )
+    whole, t, step = whole_at(h, job, packs), when(event), event["iteration"]
     went_on = [when(e) for e in h.of(job, "committed") if e["iteration"] > step]
     went_on += [
         line["t"]
         for line in h.lines["ran"]
         if line["case"] == h.case_of[job] and line["step"] >= step
     ]
+    # A job runs on beside an ordinary save, so only one that stood still shows anything.
+    attempt = max((when(e) for e in h.of(job, "resumed") if when(e) < whole), default=0)
+    if any(attempt < moment <= whole for moment in went_on):
+        went_on = []
     went_on += [
         when(e)
         for e in h.of(job, "checkpoint_failed")
