@@ -99,6 +99,8 @@ class History:
                 r"(?m)^error: cannot write to \S+/node: No space left on device", self._text(path)
             ):
                 self.lines["no room"].append({"log": path.name})
+            for job in re.findall(r'job `([^`]+)`.*decision="recall"', self._text(path)):
+                self.lines["recall"].append({"log": path.name, "job": job})
         exported = defaultdict(set)
         for line in self.lines["export"]:
             exported[line["case"]] |= {line.get("iteration", 0)} - {0}

@@ -1,10 +1,12 @@
 """Runs the checks on a record, and reports what they found."""
 
+import json
 from collections import Counter
 from dataclasses import dataclass, field
 
 from checks import CHECKS
 from history import when
+from occurred import occurred
 
 
 @dataclass
@@ -57,6 +59,20 @@ def report(h, verdicts, doctored):
         if len(verdict.breaks) > 8:
             print(f"    and {len(verdict.breaks) - 8} more")
     caught, missed, untried = doctored
+    met = occurred(h)
+    print(f"\nOccurred: {_listed(met)}.")
+    summary = {
+        "faults": Counter(line["kind"] for line in lines["fault"]),
+        "occurred": met,
+        "compared": {
+            f"{name}: {what}": number
+            for name, verdict in verdicts.items()
+            for what, number in verdict.count.items()
+        },
+        "caught": caught,
+        "untried": untried,
+    }
+    (h.folder / "summary.json").write_text(json.dumps(summary))
     print(
         f"\nDoctored records: {len(caught)} caught; missed: {missed or 'none'}; with nothing to "
         f"doctor: {untried or 'none'}."

@@ -257,3 +257,15 @@ def mpi_prints(h: History, count: Counter) -> Iterator[Break]:
                     f"{line['job']}: no driver showed {len(lost)} lines of rank {rank}, from "
                     f"`{lost[0]}`"
                 )
+
+
+@promises("1, 71, 90, 98")
+def finished_files(h: History, count: Counter) -> Iterator[Break]:
+    """A worker that wakes after its job has finished changes none of that job's files."""
+    for line in (line for line in h.lines["woken"] if line["before"]):
+        count["wakings"] += 1
+        if changed := sorted({name for name, _ in line["before"].items() ^ line["after"].items()}):
+            yield Break(
+                f"{line['worker']} woke at {h.at(line['woke'])}, after {line['job']} had "
+                f"finished, and changed {changed[:12]}"
+            )

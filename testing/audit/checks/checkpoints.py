@@ -452,3 +452,18 @@ def staying(h, count):
                             f"{sorted(had)}, "
                             f"although {line['machine']} was drained"
                         )
+
+
+@promises("80, 81")
+def survival(h: History, count: Counter) -> Iterator[Break]:
+    """A loss that `status` had just called survivable leaves a copy of every saved pack."""
+    for line in h.lines["survivable"]:
+        count["losses"] += 1
+        for job in h.case_of:
+            for pack in h.packs_needed(job, line["t"]):
+                count["packs"] += 1
+                if not h.holders(job, pack, line["t"]) - {*line["hosts"]}:
+                    yield Break(
+                        f"{line['loss']} held every copy of {job}'s pack {pack} at "
+                        f"{h.at(line['t'])}"
+                    )

@@ -3,9 +3,10 @@
 import itertools
 import re
 from collections import Counter
+from collections.abc import Iterator
 
 from checks.registry import Break, promises
-from history import BOUND_S, NEVER, when
+from history import BOUND_S, NEVER, History, when
 
 
 @promises("33, 35, 39-41, 47")
@@ -211,7 +212,9 @@ def crashes(h, count):
     harms = [
         line
         for line in h.lines["fault"]
-        if re.match("kill|restart|power|stick|stuck|.*kernel|machine_|controller_", line["kind"])
+        if re.match(
+            "kill|restart|power|stick|stuck|.*kernel|machine_|controller_|.*_dead", line["kind"]
+        )
     ]
     for job in h.case_of:
         attempts = h.of(job, "started", "resumed")
@@ -236,3 +239,15 @@ def crashes(h, count):
             f"the {line['role']} on {line['host']} had exited by itself with {line['code']} by "
             f"{h.at(line['t'])}"
         )
+
+
+@promises("82")
+def notices(h: History, count: Counter) -> Iterator[Break]:
+    """A node that gets SIGTERM, and is left alone, exits with success within two minutes."""
+    for line in h.lines["notice"]:
+        count["notices"] += 1
+        if line["code"] != 0:
+            yield Break(
+                f"the node on {line['machine']} got SIGTERM at {h.at(line['began'])}, and its "
+                f"exit code was {line['code']}"
+            )
