@@ -28,6 +28,7 @@ FIELDS = {
     "filed": {0},
     "zoned": {0},
     "driven": {0},
+    "coupled": {0},
     "mpi": {0},
 }
 READ_FILES = (*cases.FORCED, "filed")

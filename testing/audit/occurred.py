@@ -100,4 +100,5 @@ def occurred(h: History) -> dict[str, int]:
         "workers with MPI ranks that woke after a rollback": woken_in["mpi"],
         "writers that woke after their job had finished": sum(bool(it["before"]) for it in woken),
         "rollbacks of MPI jobs that finished": rollbacks(finished("mpi")),
+        "rollbacks of coupled jobs with meshes that finished": rollbacks(finished("coupled")),
     }
