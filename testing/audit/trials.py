@@ -242,7 +242,7 @@ class Trials:
 
     def images(self, name: str) -> None:
         """An MPI job goes on beyond an export and is cancelled. Its resume must undo what it
-        wrote meanwhile, or name a file."""
+        wrote meanwhile."""
         (files := self.lab.folder / "shared" / name).mkdir()
         spec = {
             "ranks": 3,
@@ -296,7 +296,7 @@ class Trials:
         got, right = (
             (None, None) if code else (ranks.files_in(files), ranks.expected(spec)["files"])
         )
-        self.note("resume of ranks", job, code, said, got, right, re.escape(f"{files}/"))
+        self.note("resume of ranks", job, code, said, got, right)
 
     def lose_worker(self, name, kernel):
         """The result is the field's sum less the sum of the values that the driver was told."""
