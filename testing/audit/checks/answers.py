@@ -8,7 +8,7 @@ from checks.registry import Break, promises
 from history import History, when
 
 
-@promises("1, 4-10, 25, 33, 34, 36, 71, 72, 86, 95")
+@promises("1, 4-10, 25, 33, 34, 36, 71, 72, 86, 95, 98-100")
 def answers(h, count):
     """Every value and fetch that any driver got is NumPy's, and a finished job's driver got its
     final fields."""
@@ -85,7 +85,7 @@ def output(h, count):
                 yield Break(f"{case}: record {n} was not NumPy's at {h.at(line['t'])}")
 
 
-@promises("3, 5, 36-39")
+@promises("3, 5, 36-39, 101")
 def exports(h, count):
     """An export opens without a cluster, holds NumPy's fields of the iteration that it names,
     and stays."""
