@@ -100,6 +100,8 @@ class History:
                 r"(?m)^error: cannot write to \S+/node: No space left on device", self._text(path)
             ):
                 self.lines["no room"].append({"log": path.name})
+            for _ in re.findall("fenced a task", self._text(path)):
+                self.lines["fenced"].append({"log": path.name})
             for job in re.findall(r'job `([^`]+)`.*decision="recall"', self._text(path)):
                 self.lines["recall"].append({"log": path.name, "job": job})
         exported = defaultdict(set)

@@ -97,6 +97,9 @@ def occurred(h: History) -> dict[str, int]:
         ),
         "nodes that left after a notice": sum(line["code"] == 0 for line in h.lines["notice"]),
         "tasks that woke before a write, after a rollback": woken_in["filed"],
+        "tasks that a worker says were fenced": sum(
+            "worker" in it["log"] and it["log"].endswith(".log") for it in h.lines["fenced"]
+        ),
         "workers with MPI ranks that woke after a rollback": woken_in["mpi"],
         "writers that woke after their job had finished": sum(bool(it["before"]) for it in woken),
         "rollbacks of MPI jobs that finished": rollbacks(finished("mpi")),
