@@ -4,6 +4,57 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../testing/promises.md). Each was made by a model
 that wrote none of the system. All figures are real.
 
+## The twenty-third audit
+
+It followed the fence around tasks' files, meshes and coupling. All runs used a development build, on one shared host of 32 CPUs.
+
+### What the audit had not shown
+
+We read the documents' promises again beside the checks. A check that has nothing to compare passes, so an audit could hold without meeting what it claimed to cover.
+
+| Subject | Before | Now |
+|---|---|---|
+| The engine without a lock | Workers had several cores | Kernels log their sleeps, which shows tasks that overlapped on a worker |
+| Recalls | Nothing showed one | The controllers log them. Six slowdowns gave only two, so one run caps all its jobs |
+| Ghost zones | Counted, but seven jobs in mixed runs met no rollback with them | One run has little else |
+| Churn, drains and zones | Faults were counted as they were injected | They count only if a job rolled back for them and went on, or moved its work |
+| Promises 81 and 82, and durable machines | Not tried | A zone or every preemptible machine is lost once `status` calls that survivable. A node that gets SIGTERM must exit, with no rollback |
+| Paused writers | A pause had to hit a task by chance, as one in 993 faults did | A task is held between its read and its write, its machine is paused until it is replaced, and it wakes cut off |
+| Meshes and coupling | New | The model `coupled`, against NumPy |
+| An MPI job's resume | It could be refused with a file's name | It must succeed, as the guide now promises |
+
+`sweep.py` runs eleven audits side by side, and gives no verdict unless all those situations occurred. Promises 98 to 102 are new.
+
+**The doctored record that was sometimes missed showed a hole in a check.** A rollback to a provisional checkpoint needs a sign that this was acknowledged, and any later task counted as one.
+In seed 33302, step 15 began 10 ms before the packs of iteration 15 were whole, and step 16 began 14 ms after. So the job had never waited: this was an ordinary save, and a rollback to it before its acknowledgement would have passed.
+A later task now counts only if the job stood still until the packs were whole. The falsification erases later steps instead of hoping for a save that has none, and a second one adds steps on both sides. Both are caught in the records of 33302 and 33201.
+
+**There is now one audit.** The commands `record`, `disks` and `check` of `stencil-audit` are gone, with their correction for wrong clocks. Their checks still end every fault test, and the program that remains is `stencil-lab`.
+We kept the Python audit since it shares no code with Stencil, and checks far more. The price is that no tool now audits separate machines; e474ca15 is a commit that has one.
+
+### Trials of the new checks
+
+| Seeds | Product | Faults | Result |
+|---|---|---|---|
+| 34001 | Before the fence | 48 | 206 breaks. The new fault gave the known wrong answer within a minute, with only three woken tasks |
+| 34011, 34012 | 01905e71 | 178 | Three breaks, by the audit's mistake: its file of weights named no shape, so Stencil rightly refused a mesh as the target |
+| 34013, 34021 to 34023, 34031, 34032 | 01905e71 | 566 | Held |
+
+They found one bug, which no check looks for. The error of any kernel that failed on a mesh blamed a NaN, which was only the halo's row of NaN. It is fixed.
+
+### Outside MPI programs
+
+MITgcm ad2021c and CoMD were built unchanged by following [the guide](../docs/mpi.md), at 01905e71. Each ran once, on four ranks and two workers of seven machines, with a checkpoint every second and the host's load at 60 to 180.
+Each met 100 random kills of ranks, workers, machines and leaders, pauses, and cuts in one direction or both.
+
+| Case | Kills, pauses, cuts | Rollbacks | Files, with inputs and standard output | Byte for byte as under Open MPI | The others differ in |
+|---|---|---|---|---|---|
+| `tutorial_baroclinic_gyre`, 3,000 steps | 45, 33, 22 | 45 | 92 | 63 | The build's date in 25 NetCDF files; that, timers and the host's name in four logs |
+| `global_ocean.cs32x15` with sea ice, 160 steps | 52, 29, 19 | 57 | 161 | 157 | The same, in four logs |
+| CoMD, 3,000 steps | 43, 32, 25 | 45 | 2 | 0 | Dates, timers and the compiler's name. All 301 lines of energies agree |
+
+The comparison ignores the numbers of the gyre's NetCDF folders, for which its ranks race. The files lay on one tmpfs.
+
 ## The twenty-second audit
 
 It followed MPI programs, ghost zones, forcing and NetCDF output. **In 993 faults on c5a15a71 those four kept every promise that was checked, and no checkpoint was lost.
