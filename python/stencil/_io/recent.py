@@ -22,6 +22,9 @@ T = TypeVar("T")
 
 BYTES_MAX = 128 << 20
 _BLOCK_BYTES_MAX = BYTES_MAX // 2
+_AHEAD_BYTES = 8 << 20
+"""Records that are read in order are read this much at a time, since opening a file takes as long as
+decompressing a megabyte (`journal/forcing.md`)."""
 _ENTRY_BYTES = 64 << 10
 """What an entry counts for besides its arrays."""
 _SETTLED_S = 2
@@ -82,6 +85,8 @@ class _Blocks:
 
     def __init__(self, path: str, name: str, version: Hashable) -> None:
         self._path, self._name, self._version = path, name, version
+        self._runs: dict[Hashable, range] = {}
+        """For each box of the other axes, the records that were last read with it."""
         with open_variable(path, name) as it:
             self.stored = Stored(self, it.shape, it.dtype, it.attrs, it.dims)
             chunk = it.items.chunking()
@@ -100,8 +105,24 @@ class _Blocks:
         size = prod(stop - start for start, stop in bounds) * self.stored.dtype.itemsize
         if size > _BLOCK_BYTES_MAX or prod(self._chunk) == 1:
             return self._load(index)
+        fixed = [axis for axis, at in enumerate(index) if not isinstance(at, slice)]
+        if (axis := max(fixed, key=self.stored.shape.__getitem__, default=None)) is not None:
+            run = self._run_around(bounds, axis)
+            bounds[axis], within[axis] = (run.start, run.stop), cast(int, index[axis]) - run.start
         key, box = (self._version, self._name, *bounds), tuple(slice(*it) for it in bounds)
         return _read.get(key, lambda: self._load(box))[tuple(within)]
+
+    def _run_around(self, bounds: list[tuple[int, int]], axis: int) -> range:
+        """The records along `axis` to read with the chunks in `bounds`."""
+        (start, stop), key = bounds[axis], (axis, *bounds[:axis], *bounds[axis + 1 :])
+        if start not in (last := self._runs.get(key, range(-1))):
+            # A process may hold every tile, so it is whole records that must fit.
+            shape = self.stored.shape
+            size = prod(shape) // shape[axis] * (stop - start) * self.stored.dtype.itemsize
+            count = max(_AHEAD_BYTES // size, 1) if start == last.stop else 1
+            stop = min(start + count * (stop - start), shape[axis])
+            self._runs[key] = range(start, stop)
+        return self._runs[key]
 
     def _load(self, index: tuple[slice | int, ...]) -> Array:
         with open_variable(self._path, self._name) as stored:
