@@ -155,7 +155,8 @@ def _send(plan: Plan, task: Task, outbox: Outbox, tiles: Iterator[Array]) -> Non
         if items.dtype.kind == "f":
             # As in a fetch, since a NaN's sign and payload may depend on the tiles.
             np.copyto(items, np.nan, where=np.isnan(items))
-        np.copyto(items, variable.land_value, where=variable.land(task), casting="unsafe")
+        if (land := variable.land(task)).any():
+            np.copyto(items, variable.land_value, where=land, casting="unsafe")
         for part in plan.parts(task.partition, number):
             outbox.send(part.writer, items[part.in_tile].ravel().view(np.uint8))
 
@@ -245,7 +246,7 @@ def assemble(plan: Plan, writer: int, record: int, staged: Array) -> Iterator[tu
     count = int(staged[24:32].view(np.float64)[0])
     senders, messages = staged[32 : 32 + 8 * count].view(np.float64), staged[32 + 8 * count :]
     shards = {
-        (number, tuple(at)): np.full(variable.shard, variable.land_value, variable.dtype)
+        (number, tuple(at)): variable.blank_shard()
         for number, variable in enumerate(plan.variables)
         for at in np.argwhere(plan.writers[number] == writer).tolist()
     }
