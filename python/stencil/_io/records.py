@@ -35,6 +35,8 @@ LEFT_OUT = -1
 _WAITING_MAX = 4
 """More writers than this in one process do not write in the background, but at the next record."""
 
+_locks: dict[tuple[str, int], threading.Lock] = {}
+
 Box: TypeAlias = tuple[Any, ...]
 """A slice on each axis, or on that of a mesh perhaps an array of indices."""
 
@@ -188,7 +190,8 @@ def flush_output(plan: Plan, task: Task, staged: List, tenure: int) -> None:
     if not staged.items.size:
         return
     try:
-        _save(plan, tenure, task.partition, staged.items)
+        with _saving(plan.path, task.partition):
+            _save(plan, tenure, task.partition, staged.items)
     except OSError as error:
         advice = (
             "; every machine must see that folder" if isinstance(error, FileNotFoundError) else ""
@@ -207,11 +210,18 @@ def _background() -> queue.Queue[tuple[Plan, int, int, Array]]:
     def save_all() -> None:
         while True:
             # Trouble is reported when the record is settled.
-            with suppress(OSError, BadInput):
-                _save(*waiting.get())
+            plan, tenure, writer, staged = waiting.get()
+            with suppress(OSError, BadInput), _saving(plan.path, writer):
+                _save(plan, tenure, writer, staged)
+            del staged
 
     threading.Thread(target=save_all, daemon=True).start()
     return waiting
+
+
+def _saving(path: str, writer: int) -> threading.Lock:
+    """Keeps a task from repeating the save that its process's thread has under way."""
+    return _locks.setdefault((path, writer), threading.Lock())
 
 
 def _save(plan: Plan, tenure: int, writer: int, staged: Array) -> None:
