@@ -301,10 +301,8 @@ class TiledField(Field):
         if (source := self._sources.get(where)) is None:
             target = input.Target(self.name, self._layout, self.dtype.name, self._dims)
             source = input.Source(*where[:2], target, axes if align else None)
-        will_compare = not (job._native.is_in_loop() or job.is_catching_up)
         with axes.undone_on_error():
-            dims, whole = source.check_here(at, will_compare)
-        self._dims = dims or self._dims
+            self._dims = source.check_here(at) or self._dims
         if where not in self._sources:
             job._label_fields()
         self._sources[where] = source
@@ -322,7 +320,7 @@ class TiledField(Field):
             total = float(job._native.read(checksum._handle)[0])
             if is_news:
                 tiles = {each: self.index(each) for each in self.grid.partitions}
-                source.compare_here(at, tiles, total, whole)
+                source.compare_here(at, tiles, total)
 
     def map_overlap(self, function: Callable[..., Array], *arguments: Any) -> None:
         """Replaces each tile by `function(padded_tile, *arguments)`.

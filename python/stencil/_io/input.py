@@ -113,20 +113,16 @@ class Source:
         axes = self._axes if self._layout is None else None
         return Source, (self._path, self._variable, self._target, axes, self._layout)
 
-    def check_here(self, at: int | None, reads: bool) -> tuple[tuple[str, ...], Array | None]:
+    def check_here(self, at: int | None) -> tuple[str, ...]:
         """Fails at once on a mistake, if the driver can see the file. Workers check in any case.
 
-        Returns the names of the field's axes, if the file gave any. If it `reads`, it also returns
-        what `compare_here` needs, which it gets while the workers are busy with earlier launches.
+        Returns the names of the field's axes, if the file gave any.
         """
-        whole = None
         # The script may have replaced the file by one with another shape or order of axes.
         if os.path.exists(self._path):
             with open_variable(self._path, self._variable) as stored:
                 self._layout = self.checked_layout(stored, at)
-                if reads and prod(self._shape) <= _COMPARED_ITEMS_MAX:
-                    whole = self._layout.take(stored, (), at)
-        return self._layout.alignment.dims if self._layout else (), whole
+        return self._layout.alignment.dims if self._layout else ()
 
     def checked_layout(self, stored: Stored, at: int | None) -> _Layout:
         """Where the field's items are in the open file. Fails if that does not suit the field."""
@@ -137,18 +133,15 @@ class Source:
             cf.decode_items(np.zeros(1, stored.dtype), stored.attrs, self._what)
         return layout
 
-    def compare_here(
-        self, at: int | None, tiles: Mapping[int, Any], checksum: float, whole: Array | None
-    ) -> None:
+    def compare_here(self, at: int | None, tiles: Mapping[int, Any], checksum: float) -> None:
         """Fails if the workers' `checksum` of these `tiles`, by partition, is not the driver's.
 
         Each machine may have a file of its own under the path. Large arrays are not read again.
         """
         if prod(self._shape) > _COMPARED_ITEMS_MAX or self._layout is None:
             return
-        if whole is None:
-            with open_variable(self._path, self._variable) as stored:
-                whole = self._layout.take(stored, (), at)
+        with open_variable(self._path, self._variable) as stored:
+            whole = self._layout.take(stored, (), at)
         if checksum != fsum(_native.checksum(whole[i].tobytes(), p) for p, i in tiles.items()):
             raise BadInput(
                 f"the workers read other values from {self._path} than the driver does; put the "

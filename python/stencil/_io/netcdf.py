@@ -79,9 +79,8 @@ class Template(NamedTuple):
 
 def encode(items: Array, fill_values: Sequence[Any] = ()) -> bytes:
     """Items as a file holds them. CDO takes NaN for missing only if that is the fill value."""
-    is_filled = items.dtype.kind == "f" and bool(fill_values)
-    stored = items.astype(items.dtype.newbyteorder(">"), copy=is_filled)
-    if is_filled:
+    stored = items.astype(items.dtype.newbyteorder(">"))
+    if items.dtype.kind == "f" and fill_values:
         with np.errstate(over="ignore"):
             stored[np.isnan(items)] = fill_values[0]
     return stored.tobytes()

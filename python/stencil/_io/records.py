@@ -35,8 +35,6 @@ LEFT_OUT = -1
 _WAITING_MAX = 4
 """More writers than this in one process do not write in the background, but at the next record."""
 
-_locks: dict[tuple[str, int], threading.Lock] = {}
-
 Box: TypeAlias = tuple[Any, ...]
 """A slice on each axis, or on that of a mesh perhaps an array of indices."""
 
@@ -157,8 +155,7 @@ def _send(plan: Plan, task: Task, outbox: Outbox, tiles: Iterator[Array]) -> Non
         if items.dtype.kind == "f":
             # As in a fetch, since a NaN's sign and payload may depend on the tiles.
             np.copyto(items, np.nan, where=np.isnan(items))
-        if (land := variable.land(task)).any():
-            np.copyto(items, variable.land_value, where=land, casting="unsafe")
+        np.copyto(items, variable.land_value, where=variable.land(task), casting="unsafe")
         for part in plan.parts(task.partition, number):
             outbox.send(part.writer, items[part.in_tile].ravel().view(np.uint8))
 
@@ -190,8 +187,7 @@ def flush_output(plan: Plan, task: Task, staged: List, tenure: int) -> None:
     if not staged.items.size:
         return
     try:
-        with _saving(plan.path, task.partition):
-            _save(plan, tenure, task.partition, staged.items)
+        _save(plan, tenure, task.partition, staged.items)
     except OSError as error:
         advice = (
             "; every machine must see that folder" if isinstance(error, FileNotFoundError) else ""
@@ -210,18 +206,11 @@ def _background() -> queue.Queue[tuple[Plan, int, int, Array]]:
     def save_all() -> None:
         while True:
             # Trouble is reported when the record is settled.
-            plan, tenure, writer, staged = waiting.get()
-            with suppress(OSError, BadInput), _saving(plan.path, writer):
-                _save(plan, tenure, writer, staged)
-            del staged
+            with suppress(OSError, BadInput):
+                _save(*waiting.get())
 
     threading.Thread(target=save_all, daemon=True).start()
     return waiting
-
-
-def _saving(path: str, writer: int) -> threading.Lock:
-    """Keeps a task from repeating the save that its process's thread has under way."""
-    return _locks.setdefault((path, writer), threading.Lock())
 
 
 def _save(plan: Plan, tenure: int, writer: int, staged: Array) -> None:
@@ -256,7 +245,7 @@ def assemble(plan: Plan, writer: int, record: int, staged: Array) -> Iterator[tu
     count = int(staged[24:32].view(np.float64)[0])
     senders, messages = staged[32 : 32 + 8 * count].view(np.float64), staged[32 + 8 * count :]
     shards = {
-        (number, tuple(at)): variable.blank_shard()
+        (number, tuple(at)): np.full(variable.shard, variable.land_value, variable.dtype)
         for number, variable in enumerate(plan.variables)
         for at in np.argwhere(plan.writers[number] == writer).tolist()
     }

@@ -79,11 +79,6 @@ class Variable:
         """The path in the store of one of its shards."""
         return f"{self.name}/{ZarrArray(self.description).key([record, *shard])}"
 
-    def blank_shard(self) -> Array:
-        """A shard of nothing but land, in the order of bytes that its file has."""
-        dtype = self.dtype.newbyteorder(">") if self.is_netcdf else self.dtype
-        return np.full(self.shard, np.asarray(self.land_value).astype(dtype), dtype)
-
     def encode(self, items: Array) -> bytes:
         """The file of a shard with these items."""
         if self.is_netcdf:
