@@ -48,3 +48,19 @@ Under half of such a task is the kernel; the rest is the host's checks. A built-
 The plan now travels as bytes, and those times are 1.3 and 1.9 ms.
 
 Through weights from 320 by 640 cells, a record took 22 ms for a grid of 64,800 cells, and 25 ms for ten times as many. A host's peak memory was 100 and 121 MiB.
+
+## Opening the file less often
+
+A profile of `field.read` showed that each host spent about as long opening the file as decompressing the record, which takes 3.1 ms. In a cluster an opening costs more, since the worker is told of each use of the path.
+So a process that is asked for the record after its last one now reads up to 8 MiB of records at once. Variables share that room, so that many cannot drop each other's. Forcing uses the same code.
+
+These are four runs each, with a debug build, on eight reserved CPUs of a host whose load was about 240. A wait alone then took 14-35 ms, so only the CPU times are clear.
+
+| Milliseconds for a record of 0.8 MB and its six steps | Wall time | CPU time of four hosts |
+|---|---|---|
+| As it was | 47-53 | 72-75 |
+| **Several records for each opening** | 29, 33, 44, 59 | 31-39 |
+| And the commit "Have the driver read its own copy of a record before it waits, and not after", in two runs. Removed | 31, 37 | 33-34 |
+
+**The roofline.** Under a load of 55, the steps and one wait took 12-13 ms, and `read` as it was took 39-41. While `read` promises to wait, the least is that wait and one decompression, or 15-16 ms.
+The driver then still opens the file twice and decompresses the record itself, to compare it, which took about 10 ms under a profiler. The target of 15 ms is still missed. `grid.forcing` has neither cost.

@@ -345,6 +345,21 @@ def test_a_process_reads_a_chunk_once_unless_its_file_changes(monkeypatch):
         assert len(loads) == count
 
 
+@pytest.mark.parametrize("chunk", [(1, 6, 8), (5, 4, 5)])
+def test_a_process_reads_ahead_only_of_records_that_are_wanted_in_order(monkeypatch, chunk):
+    loads, load = [], recent._Blocks._load
+    monkeypatch.setattr(recent, "_SETTLED_S", -1)
+    monkeypatch.setattr(recent, "_AHEAD_BYTES", 10 * WIND[0].nbytes)
+    monkeypatch.setattr(recent._Blocks, "_load", lambda *it: loads.append(it[1][0]) or load(*it))
+    for name, records in (("onward.nc", range(12)), ("back.nc", range(11, -1, -1))):
+        dataset(WIND, range(12)).to_netcdf(name, encoding={"wind": {"chunksizes": chunk}})
+        for record in records:
+            with recent.open_items(os.path.abspath(name), "wind") as stored:
+                same(stored.items[record, 1:3, 6:], WIND[record, 1:3, 6:])
+    lengths = [1, 10, 1, *12 * [1]] if chunk[0] == 1 else [5, 7, 2, 5, 5]
+    assert [it.stop - it.start for it in loads] == lengths
+
+
 @pytest.mark.parametrize("changed", [None, "wind_b.nc", "weights.nc"])
 def test_a_replay_gives_the_same_bits_or_names_the_file_that_changed(own_cluster, changed):
     def simulate():

@@ -12,6 +12,7 @@ from collections.abc import Callable, Hashable, Iterator
 from contextlib import contextmanager
 from math import prod
 from typing import Any, TypeVar, cast
+from weakref import WeakSet
 
 import numpy as np
 
@@ -23,8 +24,8 @@ T = TypeVar("T")
 BYTES_MAX = 128 << 20
 _BLOCK_BYTES_MAX = BYTES_MAX // 2
 _AHEAD_BYTES = 8 << 20
-"""Records that are read in order are read this much at a time, since opening a file takes as long as
-decompressing a megabyte (`journal/forcing.md`)."""
+"""Records that are wanted in order are read this much at a time, since opening a file may take as
+long as decompressing one (`journal/forcing.md`)."""
 _ENTRY_BYTES = 64 << 10
 """What an entry counts for besides its arrays."""
 _SETTLED_S = 2
@@ -51,6 +52,8 @@ class Recent:
 
 
 _read = Recent(BYTES_MAX)
+_variables: WeakSet[_Blocks] = WeakSet()
+"""They share the room for reading ahead, or each would drop the others' unused records."""
 
 
 def remembered(path: str, key: Hashable, read: Callable[[], T]) -> T:
@@ -85,6 +88,7 @@ class _Blocks:
 
     def __init__(self, path: str, name: str, version: Hashable) -> None:
         self._path, self._name, self._version = path, name, version
+        _variables.add(self)
         self._runs: dict[Hashable, range] = {}
         """For each box of the other axes, the records that were last read with it."""
         with open_variable(path, name) as it:
@@ -119,7 +123,8 @@ class _Blocks:
             # A process may hold every tile, so it is whole records that must fit.
             shape = self.stored.shape
             size = prod(shape) // shape[axis] * (stop - start) * self.stored.dtype.itemsize
-            count = max(_AHEAD_BYTES // size, 1) if start == last.stop else 1
+            allowed = min(_AHEAD_BYTES, BYTES_MAX // 2 // len(_variables))
+            count = max(allowed // size, 1) if start == last.stop else 1
             stop = min(start + count * (stop - start), shape[axis])
             self._runs[key] = range(start, stop)
         return self._runs[key]
