@@ -21,6 +21,7 @@ from stencil._io import variables
 ON = ["nodes", "faces", "edges"]
 PAIRS = [(of, to) for of in ON for to in ON if (of, to) != ("edges", "edges")]
 NODES = CELLS.max() + 1
+RESUME = "--resume-from", "export"
 LON, LAT = np.random.default_rng(2).random((2, NODES))
 
 
@@ -346,6 +347,22 @@ def held(cluster, *words):
     return driver
 
 
+def export(cluster, *words):
+    """Exports and cancels a running job, and returns the export's iteration."""
+    name, driver = Path.cwd().name, held(cluster, 100_000, "even", *words)
+    cut = json.loads(cluster.run("export", name, "export", "--json")[0])["iteration"]
+    cluster.run("cancel", name)
+    driver.communicate()
+    return cut
+
+
+def refusal(cluster, *words):
+    errors, name = finish(drive(cluster, *words, resume=RESUME), code=2)[1], Path.cwd().name
+    if cluster.job(name)["state"] in ("queued", "running"):
+        cluster.run("cancel", name)
+    return errors
+
+
 def check_result(steps):
     with np.load("result.npz") as result:
         for name, expected in zip("ht", in_numpy(steps)[-1], strict=True):
@@ -373,21 +390,21 @@ def test_a_killed_worker_and_then_a_killed_driver(own_cluster):
 
 @pytest.mark.parametrize("state", ["declared", "undeclared"])
 def test_an_export_resumes_on_other_parts(cluster, state):
-    name, driver = Path.cwd().name, held(cluster, 100_000, "even", state)
-    cut = json.loads(cluster.run("export", name, "export", "--json")[0])["iteration"]
-    cluster.run("cancel", name)
-    driver.communicate()
+    cut = export(cluster, state)
     exported = stencil.open_checkpoint("export")
     assert {*exported} == {"h", "t", "flux"}
     same(exported.t.values, in_numpy(cut)[-1][1])
-    resume = "--resume-from", "export"
     for parts in (1, "halves", 9):
-        finish(drive(cluster, cut + 10, parts, state, resume=resume))
+        finish(drive(cluster, cut + 10, parts, state, resume=RESUME))
         check_result(cut + 10)
-    refused = drive(cluster, cut + 10, 2, state, "other", resume=resume)
-    assert "keep the exported order" in finish(refused, code=2)[1]
-    if cluster.job(name)["state"] in ("queued", "running"):
-        cluster.run("cancel", name)
+    assert "keep the exported order" in refusal(cluster, cut + 10, 2, state, "other")
+
+
+def test_a_resumed_output_needs_the_same_parts_and_not_only_their_sizes(cluster):
+    steps, words = export(cluster, "declared", "output") + 20, ("declared", "output")
+    assert "keep the exported tiling" in refusal(cluster, steps, "halves", *words)
+    finish(drive(cluster, steps, "even", *words, resume=RESUME))
+    same(xarray.load_dataset("out.nc").t.values, np.array([t for _, t in in_numpy(steps)[::10]]))
 
 
 def test_the_check_finds_a_sum_that_depends_on_the_parts():
