@@ -66,3 +66,8 @@ pub fn kill(mut child: Child) {
 pub fn cpus() -> usize {
     sched_getaffinity(Some(getpid())).map_or(1, |cpus| cpus.count() as usize)
 }
+
+/// The bits of `STENCIL_MPI_TRIALS`.
+pub fn trials() -> u32 {
+    std::env::var("STENCIL_MPI_TRIALS").ok().and_then(|it| it.parse().ok()).unwrap_or(0)
+}

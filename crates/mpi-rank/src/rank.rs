@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::inbox::Inbox;
 use crate::process;
-use crate::shared::{Header, Order, Report, Ring, Round, Segment, Slot, now};
+use crate::shared::{Header, Order, Patience, Report, Ring, Round, Segment, Slot, now};
 
 /// A send takes one tick of logical time, and one more for each so many bytes.
 const BYTES_PER_TICK: usize = 8 << 10;
@@ -38,6 +38,9 @@ pub struct Rank {
     pub has_progressed: bool,
     is_finalized: bool,
     busy_since: Duration,
+    /// Whether the relay has yet to be woken for packets in the outbox.
+    has_unannounced: bool,
+    patience: Patience,
 }
 
 impl Rank {
@@ -54,6 +57,8 @@ impl Rank {
             has_progressed: true,
             is_finalized: false,
             busy_since: now(),
+            has_unannounced: false,
+            patience: Patience::default(),
         };
         rank.stop(Report::Ready);
         rank
@@ -89,13 +94,26 @@ impl Rank {
             self.push(self.segment.ring(self.id, to), &parts, Some(reader));
             reader.bell.ring_for(self.id);
         } else {
-            self.tell_relay(&parts);
+            self.push(self.segment.outbox(self.id), &parts, None);
+            self.has_unannounced = true;
+            if !self.tries(8) {
+                self.wake_relay();
+            }
         }
     }
 
     fn tell_relay(&mut self, parts: &[&[u8]]) {
         self.push(self.segment.outbox(self.id), parts, None);
+        self.wake_relay();
+    }
+
+    fn wake_relay(&mut self) {
+        self.has_unannounced = false;
         self.segment.common.relay.ring();
+    }
+
+    fn tries(&self, bit: u32) -> bool {
+        self.segment.common.trials.load(Relaxed) & bit != 0
     }
 
     fn push(&mut self, ring: Ring<'_>, parts: &[&[u8]], reader: Option<&Slot>) {
@@ -108,6 +126,9 @@ impl Rank {
     }
 
     pub fn recv(&mut self, from: u32, mut into: &mut [u8]) -> Result<(), Vec<usize>> {
+        if self.has_unannounced {
+            self.wake_relay();
+        }
         while !into.is_empty() {
             let left = self.inboxes[from as usize].left_in_packet;
             self.inboxes[from as usize].left_in_packet = if left == 0 {
@@ -230,17 +251,28 @@ impl Rank {
         let (slot, is_crowded) = (self.slot(), self.segment.common.is_crowded.load(Relaxed));
         let is_over = || is_ready() || slot.is_pressed.load(Relaxed);
         let began = self.busy_since;
-        while !is_over() {
-            self.busy_since = now();
-            if self.busy_since > began + SPIN {
-                slot.bell.sleep(awaited, sleep_max, is_over);
-                self.busy_since = self.busy_since.max(slot.bell.woken_at());
-            } else if is_crowded || self.busy_since > began + SPIN_WITHOUT_YIELD {
-                std::thread::yield_now();
-            } else {
-                std::hint::spin_loop();
+        let needs_relay = awaited.is_none_or(|it| !self.segment.slot(it).is_local.load(Relaxed));
+        if needs_relay {
+            slot.needs_relay.store(true, Relaxed);
+            if self.tries(4 | 8) {
+                self.wake_relay();
             }
         }
+        let spin = if self.tries(2) { Duration::from_millis(5) } else { SPIN };
+        while !is_over() {
+            self.busy_since = now();
+            if !is_crowded && self.busy_since <= began + SPIN_WITHOUT_YIELD {
+                std::hint::spin_loop();
+            } else if self.busy_since > began + spin
+                || (self.tries(16) && !self.patience.try_yield())
+            {
+                slot.bell.sleep(awaited, sleep_max, is_over);
+                self.busy_since = self.busy_since.max(slot.bell.woken_at());
+            } else if !self.tries(16) {
+                std::thread::yield_now();
+            }
+        }
+        slot.needs_relay.store(false, Relaxed);
         if slot.is_pressed.load(Relaxed) && slot.is_pressed.swap(false, SeqCst) {
             self.empty_rings();
         }
