@@ -81,6 +81,9 @@ impl<'a> Relay<'a> {
             .is_crowded
             .store(!outgoing.is_empty() || locals.len() > spawn::cpus(), Relaxed);
         segment.common.trials.store(spawn::trials(), Relaxed);
+        if spawn::trials() & 1 != 0 {
+            spawn::bind(&Vec::from_iter(locals.iter().filter_map(|it| it.process.as_ref()?.id())));
+        }
         let (backlogs, reports, failed_at, failures, packets, frames) = Default::default();
         Self {
             segment,

@@ -128,6 +128,11 @@ impl Rank {
     pub fn recv(&mut self, from: u32, mut into: &mut [u8]) -> Result<(), Vec<usize>> {
         if self.has_unannounced {
             self.wake_relay();
+            for _ in 0..3 {
+                if self.tries(32) && self.segment.outbox(self.id).available() > 0 {
+                    std::thread::yield_now();
+                }
+            }
         }
         while !into.is_empty() {
             let left = self.inboxes[from as usize].left_in_packet;
