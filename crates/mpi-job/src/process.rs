@@ -96,10 +96,6 @@ impl Process {
         Ok(())
     }
 
-    pub fn id(&self) -> Option<u32> {
-        self.child.as_ref().map(Child::id)
-    }
-
     pub fn private_bytes(&self) -> u64 {
         self.child.as_ref().and_then(|child| family::private_bytes(child.id())).unwrap_or(0)
     }

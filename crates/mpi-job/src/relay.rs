@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use stencil_model::Buffer;
 use stencil_model::resident::Peers;
-use stencil_mpi_rank::shared::{Header, Order, Patience, Report, Round, Segment};
+use stencil_mpi_rank::shared::{Header, Order, Report, Round, Segment};
 
 use crate::failure::{Cause, Failure};
 use crate::process::Process;
@@ -80,10 +80,6 @@ impl<'a> Relay<'a> {
             .common
             .is_crowded
             .store(!outgoing.is_empty() || locals.len() > spawn::cpus(), Relaxed);
-        segment.common.trials.store(spawn::trials(), Relaxed);
-        if spawn::trials() & 1 != 0 {
-            spawn::bind(&Vec::from_iter(locals.iter().filter_map(|it| it.process.as_ref()?.id())));
-        }
         let (backlogs, reports, failed_at, failures, packets, frames) = Default::default();
         Self {
             segment,
@@ -131,9 +127,6 @@ impl<'a> Relay<'a> {
         let (segment, round) = (self.segment, order.round);
         self.locals.iter().for_each(|local| segment.slot(local.rank).give(order));
         let (mut checked, mut active) = (Instant::now(), Instant::now());
-        let (trials, mut patience) = (spawn::trials(), Patience::default());
-        let mut had_worked = true;
-        let spin = if trials & 2 != 0 { Duration::from_millis(5) } else { SPIN };
         loop {
             let now = Instant::now();
             let is_check_due = now >= checked + CHECK_INTERVAL;
@@ -151,26 +144,15 @@ impl<'a> Relay<'a> {
                 self.announce_failure()?;
             }
             let has_mail = || self.locals.iter().any(|it| segment.outbox(it.rank).available() > 0);
-            let waits = |it: &Local| segment.slot(it.rank).needs_relay.load(Relaxed);
-            let is_needed = || self.locals.iter().any(waits);
             if has_worked {
                 active = now;
             } else if self.outgoing.is_empty() {
                 segment.common.relay.sleep(None, CHECK_INTERVAL, has_mail);
-            } else if trials & 4 != 0 && !is_needed() {
-                segment
-                    .common
-                    .relay
-                    .sleep(None, Duration::from_millis(1), || has_mail() || is_needed());
-                active = Instant::now();
-            } else if now < active + spin
-                && (trials & 16 == 0 || had_worked || !self.locals.iter().all(waits))
-            {
+            } else if now < active + SPIN {
                 std::thread::yield_now();
-            } else if now >= active + spin || !patience.try_yield() {
+            } else {
                 segment.common.relay.sleep(None, MESH_POLL, has_mail);
             }
-            had_worked = has_worked;
         }
     }
 

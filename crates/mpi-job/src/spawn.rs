@@ -10,8 +10,8 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, Command};
 use std::sync::{LazyLock, mpsc};
 
-use rustix::process::{Pid, Signal, getpid, getppid, set_parent_process_death_signal};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+use rustix::thread::{sched_getaffinity, sched_setaffinity};
 
 type Work = Box<dyn FnOnce() + Send>;
 
@@ -62,24 +62,7 @@ pub fn kill(mut child: Child) {
     _ = THREAD.send(Box::new(move || _ = child.wait()));
 }
 
-/// Gives each process a CPU of its own if there are just enough, and otherwise lets all use any.
-pub fn bind(processes: &[u32]) {
-    let Ok(all) = sched_getaffinity(Some(getpid())) else { return };
-    let cpus = (0..CpuSet::MAX_CPU).filter(|&cpu| all.is_set(cpu)).cycle();
-    for (&process, cpu) in processes.iter().zip(cpus) {
-        let mut own = CpuSet::new();
-        own.set(cpu);
-        let allowed = if processes.len() == all.count() as usize { own } else { all };
-        _ = sched_setaffinity(Pid::from_raw(process as i32), &allowed);
-    }
-}
-
 /// How many CPUs the ranks may use.
 pub fn cpus() -> usize {
     sched_getaffinity(Some(getpid())).map_or(1, |cpus| cpus.count() as usize)
-}
-
-/// The bits of `STENCIL_MPI_TRIALS`.
-pub fn trials() -> u32 {
-    std::env::var("STENCIL_MPI_TRIALS").ok().and_then(|it| it.parse().ok()).unwrap_or(0)
 }

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::inbox::Inbox;
 use crate::process;
-use crate::shared::{Header, Order, Patience, Report, Ring, Round, Segment, Slot, now};
+use crate::shared::{Header, Order, Report, Ring, Round, Segment, Slot, now};
 
 /// A send takes one tick of logical time, and one more for each so many bytes.
 const BYTES_PER_TICK: usize = 8 << 10;
@@ -17,8 +17,10 @@ const SETTLE_TICKS: u32 = 16;
 /// A rank that has waited this long offers its CPU to others, even if no CPU seems to be short:
 /// Linux often wakes a rank on the CPU of the one that waits for it (journal/mpi-calls.md).
 const SPIN_WITHOUT_YIELD: Duration = Duration::from_micros(2);
-/// A rank that has waited this long sleeps.
-const SPIN: Duration = Duration::from_micros(200);
+/// A rank that has waited this long sleeps. A virtual machine's CPU can be slow to wake from that.
+const SPIN: Duration = Duration::from_millis(5);
+/// The same, if other ranks or the relay may want its CPU.
+const SPIN_CROWDED: Duration = Duration::from_micros(200);
 /// Nothing wakes a sender that waits for room, so it looks this often.
 const ROOM_POLL: Duration = Duration::from_micros(100);
 const SLEEP_MAX: Duration = Duration::from_secs(3600);
@@ -38,9 +40,9 @@ pub struct Rank {
     pub has_progressed: bool,
     is_finalized: bool,
     busy_since: Duration,
-    /// Whether the relay has yet to be woken for packets in the outbox.
+    /// Whether the relay has yet to be woken for the outbox. That waits until the rank next receives or
+    /// waits, so that one turn of the relay serves a whole exchange. The relay also looks by itself.
     has_unannounced: bool,
-    patience: Patience,
 }
 
 impl Rank {
@@ -58,7 +60,6 @@ impl Rank {
             is_finalized: false,
             busy_since: now(),
             has_unannounced: false,
-            patience: Patience::default(),
         };
         rank.stop(Report::Ready);
         rank
@@ -94,26 +95,19 @@ impl Rank {
             self.push(self.segment.ring(self.id, to), &parts, Some(reader));
             reader.bell.ring_for(self.id);
         } else {
-            self.push(self.segment.outbox(self.id), &parts, None);
-            self.has_unannounced = true;
-            if !self.tries(8) {
-                self.wake_relay();
-            }
+            self.tell_relay(&parts);
         }
     }
 
     fn tell_relay(&mut self, parts: &[&[u8]]) {
         self.push(self.segment.outbox(self.id), parts, None);
-        self.wake_relay();
+        self.has_unannounced = true;
     }
 
-    fn wake_relay(&mut self) {
-        self.has_unannounced = false;
-        self.segment.common.relay.ring();
-    }
-
-    fn tries(&self, bit: u32) -> bool {
-        self.segment.common.trials.load(Relaxed) & bit != 0
+    fn announce(&mut self) {
+        if std::mem::take(&mut self.has_unannounced) {
+            self.segment.common.relay.ring();
+        }
     }
 
     fn push(&mut self, ring: Ring<'_>, parts: &[&[u8]], reader: Option<&Slot>) {
@@ -126,14 +120,7 @@ impl Rank {
     }
 
     pub fn recv(&mut self, from: u32, mut into: &mut [u8]) -> Result<(), Vec<usize>> {
-        if self.has_unannounced {
-            self.wake_relay();
-            for _ in 0..3 {
-                if self.tries(32) && self.segment.outbox(self.id).available() > 0 {
-                    std::thread::yield_now();
-                }
-            }
-        }
+        self.announce();
         while !into.is_empty() {
             let left = self.inboxes[from as usize].left_in_packet;
             self.inboxes[from as usize].left_in_packet = if left == 0 {
@@ -253,31 +240,21 @@ impl Rank {
     /// two ranks that send each other much never deadlock.
     fn wait(&mut self, awaited: Option<u32>, sleep_max: Duration, is_ready: impl Fn() -> bool) {
         self.count_busy();
+        self.announce();
         let (slot, is_crowded) = (self.slot(), self.segment.common.is_crowded.load(Relaxed));
         let is_over = || is_ready() || slot.is_pressed.load(Relaxed);
-        let began = self.busy_since;
-        let needs_relay = awaited.is_none_or(|it| !self.segment.slot(it).is_local.load(Relaxed));
-        if needs_relay {
-            slot.needs_relay.store(true, Relaxed);
-            if self.tries(4 | 8) {
-                self.wake_relay();
-            }
-        }
-        let spin = if self.tries(2) { Duration::from_millis(5) } else { SPIN };
+        let (began, spin) = (self.busy_since, if is_crowded { SPIN_CROWDED } else { SPIN });
         while !is_over() {
             self.busy_since = now();
-            if !is_crowded && self.busy_since <= began + SPIN_WITHOUT_YIELD {
-                std::hint::spin_loop();
-            } else if self.busy_since > began + spin
-                || (self.tries(16) && !self.patience.try_yield())
-            {
+            if self.busy_since > began + spin {
                 slot.bell.sleep(awaited, sleep_max, is_over);
                 self.busy_since = self.busy_since.max(slot.bell.woken_at());
-            } else if !self.tries(16) {
+            } else if is_crowded || self.busy_since > began + SPIN_WITHOUT_YIELD {
                 std::thread::yield_now();
+            } else {
+                std::hint::spin_loop();
             }
         }
-        slot.needs_relay.store(false, Relaxed);
         if slot.is_pressed.load(Relaxed) && slot.is_pressed.swap(false, SeqCst) {
             self.empty_rings();
         }

@@ -6,7 +6,6 @@
 //! writes to the rings whose senders are on other workers.
 
 mod bell;
-mod patience;
 mod ring;
 
 use std::io;
@@ -17,12 +16,11 @@ use bytemuck::{Pod, Zeroable};
 
 pub use self::bell::Bell;
 pub(crate) use self::bell::now;
-pub use self::patience::Patience;
 use self::ring::Positions;
 pub use self::ring::Ring;
 
 /// Changes with the layout or its meaning, since a model may have been linked by another build.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 3;
 /// The variable that holds `VERSION RANK SIZE` in a rank's environment.
 pub const VARIABLE: &str = "STENCIL_MPI_RANK";
 /// A rank's descriptor of the shared memory.
@@ -165,8 +163,6 @@ pub struct Slot {
     pub hash: AtomicU64,
     /// For how long it has computed, or waited for a CPU, since the worker last took this figure.
     pub busy_ns: AtomicU64,
-    /// Whether it waits for something that only the relay can bring.
-    pub needs_relay: AtomicBool,
 }
 
 impl Slot {
@@ -211,8 +207,6 @@ pub struct Common {
     pub relay: Bell,
     /// Whether there are too few CPUs for a rank that waits to keep one.
     pub is_crowded: AtomicBool,
-    /// The bits of `STENCIL_MPI_TRIALS`.
-    pub trials: AtomicU32,
 }
 
 /// A view of the shared memory. It starts as zeros.
