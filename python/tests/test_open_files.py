@@ -2,6 +2,7 @@
 
 import bz2
 import functools
+import gc
 import gzip
 import io
 import logging
@@ -10,6 +11,8 @@ import os
 import subprocess
 import sys
 import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import h5py
@@ -270,3 +273,69 @@ def test_a_program_must_end_with_its_task(cluster, native):
         launch_once(venue, native["c"].leave_program)
     launch_once(venue, functools.partial(starts, "(sleep 0.1; echo 1 >out) & wait"))
     assert Path("out").read_text() == "1\n"
+
+
+def put(digit):
+    with open("sum", "r+") as file:
+        file.write(digit)
+
+
+HOLDERS = {
+    "file": lambda: open("sum"),  # noqa: SIM115
+    "log": lambda: open("sum", "a"),  # noqa: SIM115
+    "memmap": lambda: np.memmap("sum", mode="r"),
+}
+HELD = r"script has `.*/sum` open or mapped while a task writes it.*Close it"
+
+
+@pytest.mark.parametrize("kind", HOLDERS)
+def test_the_script_may_not_hold_a_file_that_a_task_writes(cluster, kind):
+    Path("sum").write_text("0")
+    with pytest.raises(stencil.Refused, match=HELD), stencil.Job(cluster=cluster.folder) as job:
+        job.graph(1)
+        job.launch(lambda: put("1"))
+        _held = HOLDERS[kind]()
+        job.launch(lambda: put("2"))
+        pytest.fail("the launch has returned")
+    assert cluster.events(job.name, "failed")
+
+
+def test_nor_one_that_a_rollback_has_replaced(harmed):  # noqa: F811
+    def kernel():
+        put("1")
+        if not os.path.exists(".stencil-begun"):
+            Path(".stencil-begun").touch()
+            time.sleep(300)
+
+    def lose_it():
+        wait_for(Path(".stencil-begun").exists)
+        lose_workers(harmed, job)
+
+    Path("sum").write_text("0")
+    with open("sum") as held, ThreadPoolExecutor() as pool:
+        with pytest.raises(stencil.Refused, match=HELD), stencil.Job(cluster=harmed.folder) as job:
+            job.graph(1)
+            pool.submit(lose_it)
+            job.launch(kernel)
+        assert os.fstat(held.fileno()).st_nlink == 0
+
+
+def test_it_may_hold_a_finished_file_or_a_log_and_leave_garbage(cluster):
+    def copy_to_log():
+        with open("log", "a") as log:
+            log.write(Path("sum").read_text())
+
+    Path("sum").write_text("0")
+    Path("log").touch()
+    with open("log") as log, stencil.Job(cluster=cluster.folder) as job:
+        job.graph(1)
+        cycle = [HOLDERS["memmap"]()]
+        cycle.append(cycle)
+        gc.collect()  # It is now too old to be collected by chance.
+        del cycle
+        job.launch(lambda: put("1"))
+        with open("sum") as finished:
+            job.launch(copy_to_log)
+            job.launch(copy_to_log)
+            job.wait()
+            assert (finished.read(), log.read()) == ("1", "11")

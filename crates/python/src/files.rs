@@ -26,6 +26,7 @@ pub const TOOLS: FileTools = FileTools {
     },
     keep: stencil_kernels::KeptFiles::pieces_for,
     marks: stencil_kernels::store_of_marks,
+    collect_garbage: || _ = Python::attach(|py| py.import("gc")?.call_method0("collect").map(drop)),
 };
 
 /// One for each process. A forked child makes its own.

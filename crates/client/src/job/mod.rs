@@ -251,7 +251,8 @@ impl Job {
         }
         self.backend.as_mut().ok_or(Misuse::Closed)?.wait()?;
         self.files.on_finished();
-        Ok(())
+        self.learn_of_files();
+        self.check_held_files()
     }
 
     /// Fails the job, unless it has ended, and frees its workers.

@@ -10,6 +10,7 @@ mod exported;
 #[cfg(any(test, fuzzing))]
 #[path = "tests/fuzzing.rs"]
 pub mod fuzzing;
+mod held;
 mod inherited;
 mod known;
 mod marks;
@@ -52,11 +53,13 @@ pub struct FileTools {
     pub keep: fn(&[FileUse], &Schema) -> Vec<Vec<u8>>,
     /// The user's own folder, on the same file system, for marks of the files in this folder.
     pub marks: fn(&Path) -> Option<PathBuf>,
+    /// Closes the files that the script can no longer reach.
+    pub collect_garbage: fn(),
 }
 
 impl Default for FileTools {
     fn default() -> Self {
-        Self { version: |_| None, keep: |_, _| Vec::new(), marks: |_| None }
+        Self { version: |_| None, keep: |_, _| Vec::new(), marks: |_| None, collect_garbage: || () }
     }
 }
 
@@ -92,6 +95,8 @@ pub(super) struct Files {
     read_in_set_up: BTreeSet<String>,
     /// The files of earlier drivers and their tasks that this driver has replaced or removed.
     rewritten: BTreeSet<String>,
+    /// What tasks have written since the driver last looked at its own open files.
+    newly_written: BTreeSet<String>,
     /// Whether the script has been free to change its inputs since the last launch.
     is_released: bool,
     /// Whether it has changed an input by other means than those that the driver is told of first.
@@ -361,6 +366,7 @@ impl Job {
     pub(super) fn on_tasks_done(&mut self) -> Result<()> {
         self.end_lasting_uses()?;
         self.learn_of_files();
+        self.check_held_files()?;
         let files = &mut self.files;
         files.may_be_running = false;
         if std::mem::replace(&mut files.ordered_until, files.known.until) < files.known.until {
@@ -381,6 +387,9 @@ impl Job {
         for news in self.backend.as_mut().map(|it| it.take_file_news()).unwrap_or_default() {
             let end = self.backend.as_ref().map_or(0, |it| it.past().end.record);
             for (path, uses) in &news.paths {
+                if uses.is_written && uses.changed >= Some(end.max(self.files.known.until)) {
+                    self.files.newly_written.insert(path.clone());
+                }
                 let is_inherited = uses.left.is_some() && uses.changed < Some(end);
                 self.files
                     .watch

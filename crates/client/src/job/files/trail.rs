@@ -499,6 +499,5 @@ impl OpenTrail {
 
 /// A library has not finished with a file that it holds open.
 fn is_open(path: &str) -> bool {
-    let mut open = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
-    open.any(|it| it.path().read_link().is_ok_and(|it| it == Path::new(path)))
+    super::held::open_paths().any(|it| it == path)
 }
