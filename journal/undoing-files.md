@@ -87,9 +87,36 @@ in two runs of a development build with three local machines. The cores were idl
 A worker's waiting tasks share one question, and the leader's questions share one round of its quorum. Such tasks wait while
 there is no leader. No more than a few workers were tried. A task that uses no file runs no new code.
 
+### A script that holds the file
+
+Rule 4 made a new wrong answer. A script that had a task's file open went on reading the old file after such a rollback.
+
+| Option | Verdict |
+|---|---|
+| Point the script's descriptors and mappings at the new file | It must tell a rollback's replacement from a kernel's own, and would change memory under other threads |
+| Refuse once a held file has been replaced | The script would pass every trial, and fail in a long run |
+| Refuse whenever the script holds a file that a task has just written | Chosen. Only this was built |
+
+The driver waits for each launch that writes, and then compares the newly written paths with its descriptors and mappings. It collects
+garbage before it refuses, since an object that the script has dropped may still hold its file. A file that is opened after its last change is safe, because a checkpoint is saved first.
+
+### A job with no replay
+
+If a job was cancelled or failed, nobody closed its paused worker's gates. In the test, that worker woke and overwrote all four files of the next job.
+
+| Option | Verdict |
+|---|---|
+| The leader remembers the stores, and has a worker close them as the job ends | A failover forgets them. To replace the open files then could also lose what the user is writing to them |
+| The next job closes them, as a replay would | Chosen. Only this was built |
+
+Once in each attempt, a worker lists the stores beside its own and asks the leader about their attempts. It leaves those of unknown jobs, which may run on another cluster.
+It closes the gates of attempts that are over, and notes each file that was being changed. Whoever deletes a store does the same first. A task replaces a noted file by a copy before it changes it.
+One that only reads it does not, since the script may have an input open.
+
 ### What remains
 
-- If a job is cancelled or fails, no replay follows. A task that was changing files then can finish, whenever it wakes.
+- A task that was changing files when its job was cancelled or failed can finish, unless a later job's task has come to that file system. That job must be on the same cluster, which must still list the old one.
+  Nothing stops such a task's static program from opening a file by name.
 - A log that is open stays so, and may get lines twice.
 - Permissions and times are neither put back nor fenced. Nor is what a library does while it is loaded, or a file that a repeated set-up call has made and still has open.
 - A call that has passed the gate cannot be stopped, such as one on its way to a file server. A client may also have the link in its cache, if it is paused just after the check. No network file system was tried.

@@ -71,6 +71,13 @@ int read_twice(stencil_task *task) {
   *(double *)stencil_write(task, 0, STENCIL_F64, 1).data = 10 * before + get("sum");
   return STENCIL_OK;
 }
+int put_all(stencil_task *task) {
+  return put("open", "2"), put("mapped", "2"), put("allowed", "2"), put("program", "2");
+}
+int finish_with_no_replay(stencil_task *task) {
+  if (access(".stencil-first", F_OK)) return finish_changes(task);
+  return mark(".stencil-replayed"), await(".stencil-fail"), 1;
+}
 int begin_changes(stencil_task *task) {
   if (!mark(".stencil-first")) return put("sum", "1");
   be_paused();
@@ -128,6 +135,33 @@ def test_changes_that_were_under_way_reach_nothing(
         u.fetch()
         machine.wake_worker()
     assert {name: Path(name).read_text() for name in names} == dict.fromkeys(names, "1")
+
+
+@pytest.mark.parametrize("end", ["failed", "cancelled"])
+def test_nor_do_they_reach_the_next_jobs_files_if_no_replay_follows(
+    own_cluster: Cluster, kernels: Any, machine: Machine, end: str
+) -> None:
+    def end_the_job() -> None:
+        wait_for(Path(".stencil-replayed").exists)
+        if end == "cancelled":
+            own_cluster.run("cancel", "first")
+        Path(".stencil-fail").touch()
+
+    def run(name: str, kernel: Any) -> None:
+        with stencil.Job(name, cluster=own_cluster.folder, checkpoint_every=3600) as job:
+            job.launch(kernel, write(job.grid((1,), (1,)).field("u")))
+
+    names = "open", "mapped", "allowed", "program"
+    for name in names:
+        Path(name).write_text("0")
+    with ThreadPoolExecutor() as pool, pytest.raises(stencil.Error):
+        pool.submit(end_the_job)
+        run("first", kernels.finish_with_no_replay)
+    [event] = own_cluster.events("first", "failed")
+    assert ("cancelled" in event["reason"]) == (end == "cancelled")
+    run("next", kernels.put_all)
+    machine.wake_worker()
+    assert {name: Path(name).read_text() for name in names} == dict.fromkeys(names, "2")
 
 
 def test_no_change_begins_although_the_replay_has_changed_nothing(

@@ -29,7 +29,8 @@ impl AttemptChecks {
         }
         let mut running = state.live.values().filter(|job| job.is_running());
         let is_current = running.any(|job| (job.incarnation, job.attempt) == about);
-        out.tell_worker(conn, ToWorker::IsCurrent(is_current));
+        let is_known = state.jobs().chain(&state.shelf).any(|job| job.incarnation == about.0);
+        out.tell_worker(conn, ToWorker::IsCurrent(is_known.then_some(is_current)));
     }
 
     /// Has the workers ask the next leader.

@@ -103,20 +103,23 @@ fn only_a_leader_with_a_quorum_says_that_an_attempt_is_current() {
     let (mut world, mut driver) = running(3, |_| {});
     let state = world.controller.snapshot();
     let job = state.live.values().next().unwrap();
-    let ask = |world: &mut World, machine, attempt| {
+    let ask_about = |world: &mut World, machine, incarnation, attempt| {
         world.sent.clear();
-        world.worker_says(machine, FromWorker::IsCurrent(job.incarnation, attempt));
+        world.worker_says(machine, FromWorker::IsCurrent(incarnation, attempt));
         world.settle();
         world.sent.iter().find_map(|(_, message)| match message {
             ToWorker::IsCurrent(answer) => Some(*answer),
             _ => None,
         })
     };
-    assert_eq!(ask(&mut world, 0, job.attempt), Some(true));
-    assert_eq!(ask(&mut world, 0, job.attempt.next()), Some(false));
+    let ask = |world: &mut World, machine, it| ask_about(world, machine, job.incarnation, it);
+    let unknown = stencil_protocol::Incarnation(!job.incarnation.0);
+    assert_eq!(ask_about(&mut world, 0, unknown, job.attempt), Some(None));
+    assert_eq!(ask(&mut world, 0, job.attempt), Some(Some(true)));
+    assert_eq!(ask(&mut world, 0, job.attempt.next()), Some(Some(false)));
     world.has_quorum = false;
     assert_eq!(ask(&mut world, 0, job.attempt), None);
     world.has_quorum = true;
     driver.finish(&mut world);
-    assert_eq!(ask(&mut world, 1, job.attempt), Some(false));
+    assert_eq!(ask(&mut world, 1, job.attempt), Some(Some(false)));
 }

@@ -86,10 +86,10 @@ impl Copy {
         File::open(place)?.set_modified(time.unwrap_or(UNIX_EPOCH))
     }
 
-    /// Whether a task or a rollback has begun to change the file and has not ended. If its process
-    /// lives, that may have the file open.
-    pub fn has_writer(&self) -> bool {
-        self.place.metadata().and_then(|it| it.modified()).ok().is_none_or(|it| it == UNIX_EPOCH)
+    /// Whether a task or a rollback has begun to change the file of the copy at `place`, and has not
+    /// ended. If its process lives, that may have the file open.
+    pub fn has_writer(place: &Path) -> bool {
+        place.metadata().and_then(|it| it.modified()).ok().is_none_or(|it| it == UNIX_EPOCH)
     }
 
     pub fn path(&self) -> &Path {

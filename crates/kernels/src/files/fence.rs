@@ -8,8 +8,10 @@
 //!
 //! It opens the gate, and uses it only if the leader *then* says that its attempt is the current one.
 //! So every gate in use was there before the next attempt began. That attempt's tasks close all such
-//! gates before they first look at the file system. No name is used twice, so none opens again.
+//! gates before they first look at the file system. So do those of a later job, since a job that is
+//! cancelled or fails has no next attempt. No name is used twice, so no gate opens again.
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::fs::{self, File, TryLockError};
 use std::hash::{BuildHasher, RandomState};
@@ -18,6 +20,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use stencil_model::files::Lineage;
 use stencil_paths::Gate;
 use stencil_paths::stores::{entries, if_there};
@@ -28,8 +31,8 @@ use super::stores;
 const HOLD_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// Waits for the leader to say whether a task's attempt is its job's current one. A yes was true at
-/// some moment after the call began, and a no is final.
-pub type AttemptCheck = Arc<dyn Fn(Lineage) -> bool + Send + Sync>;
+/// some moment after the call began, and a no is final. Of an unknown job it says neither.
+pub type AttemptCheck = Arc<dyn Fn(Lineage) -> Option<bool> + Send + Sync>;
 
 /// One task's leave to change files.
 pub struct Fence {
@@ -56,7 +59,8 @@ impl Fence {
 
     /// Asks the leader, and fails if the attempt is over.
     pub fn confirm(&mut self, lineage: Lineage) -> io::Result<()> {
-        self.is_lost = self.is_lost || self.check.as_ref().is_some_and(|check| !check(lineage));
+        self.is_lost =
+            self.is_lost || self.check.as_ref().is_some_and(|check| check(lineage) != Some(true));
         if self.is_lost { Err(io::Error::other("the task's attempt is over")) } else { Ok(()) }
     }
 
@@ -122,6 +126,26 @@ impl Fence {
                 lock.iter().try_for_each(|it| await_release(it))?;
             }
         }
+        Ok(())
+    }
+
+    /// Fences the attempts that are over, of the other jobs that have stores beside this one. A worker
+    /// does that once in each attempt, since the folder around them may be large.
+    pub fn close_other_jobs(&self, store: &Path, lineage: Lineage) -> io::Result<()> {
+        static DONE: Mutex<BTreeSet<((u64, u32), PathBuf)>> = Mutex::new(BTreeSet::new());
+        let key = ((lineage.job, lineage.attempt), store.to_owned());
+        let Some(check) = self.check.as_ref().filter(|_| !DONE.lock().contains(&key)) else {
+            return Ok(());
+        };
+        for (job, other) in stores::beside(store) {
+            let answers = stores::attempts(&other).into_iter().map_while(|attempt| {
+                check(Lineage { job, attempt, ..lineage }).map(|is_current| (attempt, is_current))
+            });
+            answers.filter(|it| !it.1).try_for_each(|it| stores::abandon(&other, it.0))?;
+        }
+        let mut done = DONE.lock();
+        done.retain(|it| it.0 == key.0);
+        done.insert(key);
         Ok(())
     }
 

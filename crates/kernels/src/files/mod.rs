@@ -29,4 +29,4 @@ pub(crate) use self::observed::Observed;
 pub use self::request::FileRequest;
 pub(crate) use self::stores::forget_copies;
 pub use self::stores::{delete_copies, list_copies_in, store_of_marks};
-pub use self::thread::check_attempts_with;
+pub use self::thread::{check_attempts_with, is_current};

@@ -3,6 +3,7 @@
 //! A job may end when none of its workers is left. So a node's data folder has a link to each store
 //! that its workers have made.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, symlink};
@@ -11,7 +12,9 @@ use std::sync::OnceLock;
 
 use stencil_paths::Gate;
 pub use stencil_paths::stores::name_for;
-use stencil_paths::stores::{entries, if_there, is_trusted, outermost};
+use stencil_paths::stores::{entries, if_there, is_trusted, outermost, unless};
+
+use super::copy::Copy;
 
 const PREFIX: &str = ".stencil-undo-";
 const LINKS: &str = "undo";
@@ -38,8 +41,69 @@ pub fn delete_copies(data_dir: &Path, has_ended: impl Fn(u64) -> bool) {
 }
 
 fn delete(store: &Path) -> io::Result<()> {
-    entries(store, "gates")?.iter().try_for_each(|(_, folder)| close_gates(folder))?;
+    // A disk that is too full for the notes must still be freed.
+    attempts(store).into_iter().for_each(|attempt| _ = abandon(store, attempt));
     fs::remove_dir_all(store)
+}
+
+/// Closes the gates of an attempt that no replay may follow. It then leaves a note for each file that
+/// a task may still have open. Those outlast the store, and have a later job replace the file.
+pub fn abandon(store: &Path, attempt: u32) -> io::Result<()> {
+    close_gates(&store.join(format!("gates-{attempt}")))?;
+    let own = generations(store).filter(|it| it.attempt == attempt);
+    for place in own.flat_map(|it| places_in(it.folder)).filter(|it| Copy::has_writer(it)) {
+        if let Ok(Some(copy)) = Copy::open(place)
+            && copy.path().is_file()
+        {
+            let note = note_of_writer(store, copy.path());
+            note.parent().map(|it| make_folder(it, it)).transpose()?;
+            unless(io::ErrorKind::AlreadyExists, symlink(copy.path(), note))?;
+        }
+    }
+    Ok(())
+}
+
+/// Where [`abandon`] leaves its note for `path`.
+pub fn note_of_writer(store: &Path, path: &Path) -> PathBuf {
+    let notes = format!(".stencil-writers-{}", rustix::process::geteuid().as_raw());
+    store.with_file_name(notes).join(name_for(path))
+}
+
+/// The user's other stores in the same folder, with their jobs.
+pub fn beside(store: &Path) -> impl Iterator<Item = (u64, PathBuf)> {
+    let others = inside(store.with_file_name("")).filter_map(|it| Some((job_of(&it)?, it)));
+    others.filter(move |(_, it)| it != store && is_trusted(it))
+}
+
+/// The attempts that have gates or copies in `store`.
+pub fn attempts(store: &Path) -> BTreeSet<u32> {
+    let gates = entries(store, "gates").into_iter().flatten().map(|it| it.0[0] as u32);
+    gates.chain(generations(store).map(|it| it.attempt)).collect()
+}
+
+/// The copies that one attempt has made after one checkpoint.
+pub struct Generation {
+    pub checkpoint: u64,
+    pub attempt: u32,
+    pub folder: PathBuf,
+}
+
+pub fn generations(store: &Path) -> impl Iterator<Item = Generation> {
+    store.read_dir().into_iter().flatten().flatten().filter_map(|entry| {
+        let name = entry.file_name();
+        let (checkpoint, attempt) = name.to_str()?.split_once('-')?;
+        let (checkpoint, attempt) = (checkpoint.parse().ok()?, attempt.parse().ok()?);
+        Some(Generation { checkpoint, attempt, folder: entry.path() })
+    })
+}
+
+/// The places of the copies in a generation's folder.
+pub fn places_in(generation: PathBuf) -> impl Iterator<Item = PathBuf> {
+    inside(generation).flat_map(inside)
+}
+
+fn inside(folder: PathBuf) -> impl Iterator<Item = PathBuf> {
+    folder.read_dir().into_iter().flatten().flatten().map(|it| it.path())
 }
 
 /// Closes the gates of one attempt. Their folder goes last, so nobody takes them for closed too soon.

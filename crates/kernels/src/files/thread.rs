@@ -11,7 +11,7 @@ use stencil_model::files::Lineage;
 use stencil_model::{KernelError, Schema};
 use stencil_paths::{Answer, Call, Handler, Notice, Observer};
 
-use super::fence::AttemptCheck;
+use super::fence::{AttemptCheck, Fence};
 use super::ledger::{JobFiles, Noted};
 use super::monitor::{Monitor, Occasion};
 use super::stores;
@@ -42,6 +42,11 @@ thread_local! {
 /// Has this thread's tasks pass `check` before they change files. Call it before the first task.
 pub fn check_attempts_with(check: AttemptCheck) {
     CHECK.set(Some(check));
+}
+
+/// Whether the leader says that the attempt of this thread's task is current. Outside a cluster it is.
+pub fn is_current(lineage: Lineage) -> bool {
+    Fence::new(CHECK.with_borrow(Clone::clone)).confirm(lineage).is_ok()
 }
 
 fn existing() -> Option<Rc<Observation>> {

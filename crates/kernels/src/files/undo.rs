@@ -19,11 +19,11 @@ use std::time::SystemTime;
 
 use stencil_model::files::Lineage;
 use stencil_paths::Gate;
-use stencil_paths::stores::{is_in_folder, unless};
+use stencil_paths::stores::{is_in_folder, is_trusted, unless};
 
 use super::copy::{Copy, Original, is_writable, unfenceable};
 use super::fence::{AttemptCheck, Fence};
-use super::stores::{self, name_for};
+use super::stores::{self, generations, name_for};
 
 /// Begins the name of the mark that an attempt leaves in a store as it first restores a file.
 const RESTORING: &str = "restoring";
@@ -81,7 +81,14 @@ impl Undo {
             gate.make_folders(folder, 0o700)?;
             self.prune(&store);
         }
-        Copy::make(path, self.lineage.serial, &gate.to(&store), &gate.to(&place))
+        let is_made = Copy::make(path, self.lineage.serial, &gate.to(&store), &gate.to(&place))?;
+        // A task of an ended job may still have the file open, so this job works on a new one.
+        let note = stores::note_of_writer(&store, path);
+        if is_made && note.is_symlink() && note.parent().is_some_and(is_trusted) {
+            Copy::open(place)?.map(|copy| copy.put_back(&gate, true)).transpose()?;
+            _ = fs::remove_file(gate.to(&note));
+        }
+        Ok(is_made)
     }
 
     /// Notes that a file is about to be renamed. A rollback restores this name before its new one.
@@ -155,10 +162,8 @@ impl Undo {
     /// Puts back every file that was removed or renamed, before a rollback deletes anything. The
     /// job might otherwise end after a file had lost its new name, and before it had its old one.
     fn restore_missing(&mut self, store: &Path) {
-        let entries =
-            |it: PathBuf| it.read_dir().into_iter().flatten().flatten().map(|it| it.path());
         let generations = self.earlier.get(store).cloned().unwrap_or_default();
-        let places = generations.into_iter().flat_map(entries).flat_map(entries);
+        let places = generations.into_iter().flat_map(stores::places_in);
         let copies = places.filter_map(|it| Copy::open(it).ok()?);
         // A folder comes before its contents.
         for path in BTreeSet::from_iter(copies.map(|it| it.path().to_owned())) {
@@ -200,7 +205,7 @@ impl Undo {
         if latest.is_superseded() {
             self.set_aside(path, &gate)?;
         }
-        let has_writer = copies.iter().any(Copy::has_writer);
+        let has_writer = copies.iter().any(|it| Copy::has_writer(&it.place));
         Copy::set_time(&gate.to(&latest.place), None)?;
         let is_folder = path.symlink_metadata().is_ok_and(|it| it.is_dir());
         if is_folder && !matches!(earliest.trailer.original, Original::Folder { .. }) {
@@ -239,6 +244,7 @@ impl Undo {
     fn earlier_folders(&mut self, folder: &Path) -> io::Result<Vec<PathBuf>> {
         let Some(store) = self.store_of(folder) else { return Ok(Vec::new()) };
         if !self.earlier.contains_key(&store) {
+            self.fence.close_other_jobs(&store, self.lineage)?;
             self.fence.close_others(&store, self.lineage)?;
             let others = generations(&store).filter(|it| it.attempt != self.lineage.attempt);
             self.earlier.insert(store.clone(), others.map(|it| it.folder).collect());
@@ -267,22 +273,6 @@ impl Undo {
             generations(store).filter(|it| it.attempt == attempt && it.checkpoint < saved);
         obsolete.for_each(|it| _ = fs::remove_dir_all(it.folder));
     }
-}
-
-/// The copies that one attempt has made after one checkpoint.
-struct Generation {
-    checkpoint: u64,
-    attempt: u32,
-    folder: PathBuf,
-}
-
-fn generations(store: &Path) -> impl Iterator<Item = Generation> {
-    store.read_dir().into_iter().flatten().flatten().filter_map(|entry| {
-        let name = entry.file_name();
-        let (checkpoint, attempt) = name.to_str()?.split_once('-')?;
-        let (checkpoint, attempt) = (checkpoint.parse().ok()?, attempt.parse().ok()?);
-        Some(Generation { checkpoint, attempt, folder: entry.path() })
-    })
 }
 
 /// The name, in a generation, of the link to the copy that was made as this file was renamed.
@@ -316,7 +306,10 @@ mod tests {
             let serial = Serial { block, launch: 0 };
             let current = self.2.clone();
             current.store(attempt, Relaxed);
-            let check = Arc::new(move |it: Lineage| it.attempt == current.load(Relaxed));
+            let job = self.1;
+            let check = Arc::new(move |it: Lineage| {
+                (it.job == job).then(|| it.attempt == current.load(Relaxed))
+            });
             Undo::new(Lineage { job: self.1, attempt, serial, saved, checkpoint }, Some(check))
         }
 

@@ -59,8 +59,9 @@ pub enum ToWorker {
     /// Skip the orders at these positions that [can be recalled](Order::can_be_recalled). The ranks
     /// have stopped at the first.
     Recall(Assignment, Range<Position>),
-    /// The answer to [`super::FromWorker::IsCurrent`], which a quorum has confirmed.
-    IsCurrent(bool),
+    /// The answer to [`super::FromWorker::IsCurrent`], which a quorum has confirmed. It is `None`
+    /// for an unknown job, which may be another cluster's.
+    IsCurrent(Option<bool>),
 }
 
 /// What a worker needs before its first grant.

@@ -17,7 +17,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A question is then asked again, on a new connection.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(15);
 
-type Question = ((Incarnation, Attempt), oneshot::Sender<bool>);
+type Question = ((Incarnation, Attempt), oneshot::Sender<Option<bool>>);
 
 /// Starts to serve the returned check, which must be called outside the runtime's threads.
 pub fn start(access: Access, leader: watch::Receiver<Option<String>>) -> AttemptCheck {
@@ -26,7 +26,7 @@ pub fn start(access: Access, leader: watch::Receiver<Option<String>>) -> Attempt
     Arc::new(move |task| {
         let (sender, answer) = oneshot::channel();
         drop(questions.send(((Incarnation(task.job), Attempt(task.attempt)), sender)));
-        answer.blocking_recv().unwrap_or(false)
+        answer.blocking_recv().ok()?
     })
 }
 
@@ -53,7 +53,7 @@ impl Asker {
     }
 
     /// Asks until a leader answers, or the node has gone.
-    async fn ask(&mut self, question: &FromWorker) -> Option<bool> {
+    async fn ask(&mut self, question: &FromWorker) -> Option<Option<bool>> {
         loop {
             let (address, kept) = (self.leader.borrow_and_update().clone(), self.connection.take());
             let exchange = async {
