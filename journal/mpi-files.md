@@ -44,6 +44,10 @@ A check before each write would not do, since a rank can be paused between the c
 
 The rollback is fenced in the same ways, since its worker can be paused too.
 
+Gates and periods are ordered by their attempts' numbers. At first those were the job's own, but each `stencil recover` adds a random amount to them. So a second recovery
+from the same log could draw a lower one, and the job failed. The store now lists the attempts, and numbers each above the one before. An attempt takes the first free
+place only if the leader then says that it is current. Otherwise a lost attempt that had not yet touched the store could put itself last.
+
 ### Requests that arrive late
 
 The gate alone was not enough. An NFS client follows a path itself, and then sends the handles of the folders. If its machine is cut off,

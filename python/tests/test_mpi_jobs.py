@@ -288,3 +288,29 @@ def test_waiting_for_a_message_that_nobody_sends_is_a_deadlock(model, where, tmp
 )
 def test_bad_input_is_refused(model, line, code, words):
     assert words in run("mpirun", "--reference", *line.split(), code=code, cwd=model.parent)[1]
+
+
+def test_a_job_goes_on_after_several_recoveries_from_one_old_log(model, expected, tmp_path):
+    """Each recovery draws its attempt's number at random, so a later one may be lower."""
+    cluster, backup = Cluster(tmp_path / "cluster", machines=3, cores=1), tmp_path / "backup"
+    cluster.size += ["--controllers", 1]
+    with cluster, HeldJob(cluster, tmp_path, *NEVER, "-n", 7, model, MODEL_STEPS, "plain") as job:
+        job.advance()
+        [pid] = cluster.pids("controller")
+        with open(f"/proc/{pid}/cmdline") as line:
+            data = line.read().partition("--data=")[2].partition("\0")[0]
+        for _ in range(3):
+            job.advance()
+            job.driver.kill()
+            job.driver.communicate()
+            cluster.run("down")
+            if backup.exists():
+                shutil.rmtree(data)
+            else:
+                os.rename(data, backup)
+            shutil.copytree(backup, data)
+            cluster.run("recover", "--data", data)
+            cluster.run("up")
+            job.start()
+        job.finish()
+    assert results(tmp_path, "")[1] == expected[1]

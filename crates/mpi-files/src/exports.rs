@@ -11,7 +11,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::store::{Period, Store, entries, make_folder, number_for, sync, unless};
+use crate::store::{Period, Store, entries, is_there, make_folder, number_for, sync, unless};
 
 /// An attempt's number has its job's generation above this many bits.
 const ATTEMPT_BITS: u32 = u32::BITS;
@@ -46,11 +46,42 @@ pub fn prepare(working_directory: &Path, first: u64, job: u64) -> Result<()> {
 }
 
 /// The store's number for the first attempt of a job that has been [prepared](prepare).
-pub fn first_attempt(working_directory: &Path, first: u64, job: u64) -> Result<u64> {
+fn first_attempt(working_directory: &Path, first: u64, job: u64) -> Result<u64> {
     let store = Store::find(working_directory, first, 0)?;
     let jobs = entries(&store.root, "job").with_context(|| store.why_closed())?;
     let own = jobs.iter().find(|it| it.1.read_link().is_ok_and(|id| id == job.to_string()));
     Ok(own.with_context(|| store.why_closed())?.0[0] << ATTEMPT_BITS)
+}
+
+/// The store's number for one of a job's attempts. It is above those of all that came before, although
+/// the job's own number may not be, after a recovery from an older log.
+///
+/// An attempt takes a place in the job's list only if it `is_current` after finding that place free.
+/// So a lost attempt never comes after the one that replaced it.
+pub fn number_attempt(
+    working_directory: &Path,
+    first: u64,
+    job: u64,
+    attempt: u32,
+    is_current: impl Fn() -> bool,
+) -> Result<u64> {
+    let base = first_attempt(working_directory, first, job)?;
+    let store = Store::find(working_directory, first, base)?;
+    let mut least = base;
+    loop {
+        let place = store.root.join(format!("attempt-{least}"));
+        if !is_there(&place) {
+            ensure!(is_current(), store.why_closed());
+            unless(ErrorKind::AlreadyExists, symlink(attempt.to_string(), &place))?;
+            sync(&store.root)?;
+        }
+        let listed: u32 = place.read_link()?.to_string_lossy().parse()?;
+        let number = least.max(base + u64::from(listed));
+        if listed == attempt {
+            return Ok(number);
+        }
+        least = number + 1;
+    }
 }
 
 /// Notes that `job` has these `exports`, and will neither roll back to an epoch before
@@ -126,5 +157,29 @@ pub fn forget(working_directory: &Path, first: u64) {
         // A rollback must not find half of it.
         let ended = root.with_extension("ended");
         _ = fs::rename(root, &ended).and_then(|()| fs::remove_dir_all(ended));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::roll_back;
+
+    #[test]
+    fn a_lower_attempt_takes_over_after_a_recovery_and_a_lost_one_never_does() {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, job) = (folder.path(), number_for(folder.path()));
+        let begin = |attempt, is_current: &dyn Fn() -> bool| {
+            roll_back(folder, job, number_attempt(folder, job, job, attempt, is_current)?, 0)
+        };
+        prepare(folder, job, job).unwrap();
+        begin(3 << 20, &|| true).unwrap();
+        begin(2 << 20, &|| true).unwrap();
+        begin(2 << 20, &|| unreachable!("it is listed")).unwrap();
+        assert!(begin(3 << 20, &|| false).is_err() && begin(4 << 20, &|| false).is_err());
+        // This one is paused just after the leader's answer, until the next has begun.
+        assert!(begin(5 << 20, &|| begin(1 << 20, &|| true).is_ok()).is_err());
+        begin(1 << 20, &|| unreachable!("it is listed")).unwrap();
+        forget(folder, job);
     }
 }

@@ -38,7 +38,7 @@ use std::ops::Range;
 use std::os::fd::RawFd;
 use std::sync::{Mutex, MutexGuard};
 
-pub use exports::{check_descent, first_attempt, forget, note_needs, prepare};
+pub use exports::{check_descent, forget, note_needs, number_attempt, prepare};
 pub use merging::prune;
 pub use recorder::Recorder;
 pub use undo::roll_back;

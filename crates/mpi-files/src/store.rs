@@ -7,6 +7,7 @@
 //!     saved-GENERATION-EPOCH         it needs no earlier epoch, but for its exports
 //!     export-SERIES-EPOCH            an export needs this epoch
 //!     outputs                        what ranks wrote before the first period that remains
+//!     attempt-ATTEMPT                the job's own number for its first attempt from this one on
 //!     gate-ATTEMPT                   a link to `/`, for as long as the attempt may change files
 //!     stage-ATTEMPT/                 a folder through which it changes names, for as long
 //!     store-HASH                     a link to the job's store on another file system

@@ -103,8 +103,11 @@ impl Ranks {
         if let Some(&attempt) = self.attempt.get() {
             return Ok(attempt);
         }
-        let first = files::first_attempt(self.folder(), self.first_job, lineage.job)?;
-        Ok(*self.attempt.get_or_init(|| first + u64::from(lineage.attempt)))
+        let Lineage { job, attempt, .. } = *lineage;
+        let is_current = || stencil_kernels::is_current(*lineage);
+        let number =
+            files::number_attempt(self.folder(), self.first_job, job, attempt, is_current)?;
+        Ok(*self.attempt.get_or_init(|| number))
     }
 
     /// Gives the task's partition a process, unless it has one. Rank 0's also sees to the files.
