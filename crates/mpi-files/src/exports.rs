@@ -177,8 +177,10 @@ mod tests {
         begin(2 << 20, &|| true).unwrap();
         begin(2 << 20, &|| unreachable!("it is listed")).unwrap();
         assert!(begin(3 << 20, &|| false).is_err() && begin(4 << 20, &|| false).is_err());
-        // This one is paused just after the leader's answer, until the next has begun.
-        assert!(begin(5 << 20, &|| begin(1 << 20, &|| true).is_ok()).is_err());
+        // This one is paused just after the leader's first answer, until the next has begun.
+        let is_first = std::cell::Cell::new(true);
+        let ask = || is_first.take() && begin(1 << 20, &|| true).is_ok();
+        assert!(begin(5 << 20, &ask).is_err());
         begin(1 << 20, &|| unreachable!("it is listed")).unwrap();
         forget(folder, job);
     }
