@@ -99,6 +99,7 @@ Rule 4 made a new wrong answer. A script that had a task's file open went on rea
 
 The driver waits for each launch that writes, and then compares the newly written paths with its descriptors and mappings. It collects
 garbage before it refuses, since an object that the script has dropped may still hold its file. A file that is opened after its last change is safe, because a checkpoint is saved first.
+At first only the driver's own process was checked, and a program that it had started still read the old file. To find those takes a search of all processes, so it is made once in each attempt.
 
 ### A job with no replay
 

@@ -285,7 +285,7 @@ HOLDERS = {
     "log": lambda: open("sum", "a"),  # noqa: SIM115
     "memmap": lambda: np.memmap("sum", mode="r"),
 }
-HELD = r"script has `.*/sum` open or mapped while a task writes it.*Close it"
+HELD = r"script.* has `.*/sum` open or mapped while a task writes it.*Close it"
 
 
 @pytest.mark.parametrize("kind", HOLDERS)
@@ -318,6 +318,16 @@ def test_nor_one_that_a_rollback_has_replaced(harmed):  # noqa: F811
             pool.submit(lose_it)
             job.launch(kernel)
         assert os.fstat(held.fileno()).st_nlink == 0
+
+
+def test_nor_may_its_program(cluster):
+    Path("sum").write_text("0")
+    with open("sum") as file:
+        program = subprocess.Popen("cat", stdin=subprocess.PIPE, pass_fds=[file.fileno()])
+    refusal = pytest.raises(stencil.Refused, match=HELD)
+    with program, refusal, stencil.Job(cluster=cluster.folder) as job:
+        job.graph(1)
+        job.launch(lambda: put("1"))
 
 
 def test_it_may_hold_a_finished_file_or_a_log_and_leave_garbage(cluster):

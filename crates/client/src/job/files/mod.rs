@@ -97,6 +97,8 @@ pub(super) struct Files {
     rewritten: BTreeSet<String>,
     /// What tasks have written since the driver last looked at its own open files.
     newly_written: BTreeSet<String>,
+    /// The attempt in which it last looked at those of its programs.
+    programs_checked_in: Option<Attempt>,
     /// Whether the script has been free to change its inputs since the last launch.
     is_released: bool,
     /// Whether it has changed an input by other means than those that the driver is told of first.

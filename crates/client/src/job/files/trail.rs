@@ -499,5 +499,5 @@ impl OpenTrail {
 
 /// A library has not finished with a file that it holds open.
 fn is_open(path: &str) -> bool {
-    super::held::open_paths().any(|it| it == path)
+    super::held::open_paths("self").any(|it| it == path)
 }
