@@ -313,4 +313,6 @@ def test_a_job_goes_on_after_several_recoveries_from_one_old_log(model, expected
             cluster.run("up")
             job.start()
         job.finish()
+        # After a failure, the next driver would have begun another job.
+        assert len(cluster.status()["jobs"]) == 1
     assert results(tmp_path, "")[1] == expected[1]
