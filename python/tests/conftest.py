@@ -26,6 +26,12 @@ def no_compiled_code_from_other_tests():
     stencil.Library._is_any_loaded = False
 
 
+@pytest.fixture(autouse=True)
+def no_uses_of_files_from_other_tests() -> None:
+    """A job would take them for its own script's, and might refuse a second driver."""
+    files._files.forget_losses()
+
+
 def drop_large_files(folder: Path) -> None:
     """pytest keeps three runs. Small files explain a failure, and the rest only fill the disk."""
     for file in folder.rglob("*"):
