@@ -53,7 +53,7 @@ Workers learn where ranks are from a complete graph that placement ignores. That
 
 ## Speed
 
-The targets were 1.1 times Open MPI's time through shared memory and over TCP, and 0.6 with one CPU at a third of its speed. **None has been shown.**
+The targets were 1.1 times Open MPI's time through shared memory and over TCP, and 0.6 with one CPU at a third of its speed. The first trials showed none; [later ones](#on-reserved-cpus) follow them.
 `bench/mpi/unchanged.py` compares the two on the ocean example, and checks the bits. Two attempts on a separate machine gave nothing: the first lacked a
 package, and the second ran into its time limit, with its output still buffered.
 
@@ -83,3 +83,44 @@ Commits 5ddf937f and 1a2a0b4a hold five trials, as the bits of `STENCIL_MPI_TRIA
 | 16 | Sleep instead of yielding, after a yield that took over 1 ms |
 
 Two other costs remain. The ranks are idle for the driver's round trip in each iteration. And a rank stands still while its image is copied twice.
+
+### On reserved CPUs
+
+These runs had eight CPUs to themselves, but the host's other 24 were at loads of 100 to 200, and shared its memory and its disk. Over TCP each worker is confined to one CPU.
+The times are of the whole command. They were taken with commit 7c4b7bfe, with the trials that were then kept.
+
+| Case | Open MPI's seconds | Stencil's time over Open MPI's | Target |
+|---|---|---|---|
+| One degree, with a checkpoint every 60 s | 71 | 1.00, in one pair | 1.1 |
+| One degree, with one every 5 s | 12 to 17 | 1.02, 0.87, 1.24 | |
+| Four degrees | 3.0 to 3.5 | 1.01, 1.17, 1.04 | 1.1 |
+| One degree, TCP | 3.6 to 4.0 | 1.47, 1.43, 1.54 | 1.1: **missed** |
+| Four degrees, TCP | 2.2 to 2.5 | 1.10, 1.24, 1.17 | 1.1: **missed** |
+| One degree, with a slow CPU and 32 ranks for Stencil | 7.2 to 8.8 | 0.22, 0.23, 0.15 | 0.6 |
+| The same over TCP | 14 to 15 | 0.39, 0.33, 0.41 | 0.6 |
+
+**The floor.** In profiles at one degree, the model's own routines had under half of the samples under either library, and most of the rest was waiting.
+Hashing what is sent took 0.4% of Stencil's samples, and encryption over TCP 1.6%. So the hardware allows a ratio of about 1.0.
+
+**A fixed cost** explains much of the 1.2 to 1.5 that runs of 2 s had shown. A job of two steps takes 0.55 s, and Stencil syncs the result, which Open MPI does not.
+With the same trials, `--reference` took 2.43 s where the cluster took 3.08. Ranks also idle while each iteration passes through the controllers' log. Hiding that needs a fetch that does not block, which was not built.
+
+**TCP** costs about 4 ms more than Open MPI's 15 for each step at one degree, and a run of 600 steps took 1.35 times as long. The guess was that the relay waits for a time slice behind its computing rank.
+Trials 4 and 32 should have mended that, and did not. The cause is still unknown.
+
+**The slow CPU** takes Open MPI about 350 ms a step, against 10, probably since each message waits for the busy programs' slices. Stencil takes about 27 ms a step in a run of 200.
+Against a CPU that really ran at a third of its speed, which would cost Open MPI at most 30 ms, that would be 0.9 or more. So the target is met only as it was measured. The TCP runs mostly ended before the balancer acted.
+
+Commits 9d110c7f and 7c4b7bfe hold these trials. Each figure is one run, in seconds, without the trial and then with it. Runs that were alike differed by up to 1.3 times.
+
+| Bit | Trial | Seconds | Verdict |
+|---|---|---|---|
+| 2 | Sleep after 5 ms, not 200 µs | One degree: 3.48, 3.08. Four: 2.12, 2.53; and 4.32, 3.48. TCP: 4.52, 4.50 | Kept where each rank has a CPU, on weak evidence |
+| 8 | Wake the relay at the next receive, not at each send | TCP: 4.78, 4.52; and 2.31, 1.85 | Kept |
+| 4 | The relay watches the mesh only while a rank waits | TCP: 4.66, 4.78; and 6.52, 7.16 | No gain |
+| 32 | A sender yields until the relay has its packets | TCP: 7.11, 7.16; and 4.11, 3.94 | No gain |
+| 16 | Sleep instead of yielding, after a slow yield | TCP: 4.50, 5.06. Slow CPU: 5.49, 7.99 | Slower |
+| 1 | Bind each rank to a CPU | 3.82, 3.87; 3.48, 3.42; and 4.00, 2.61 | Unclear, and a bound rank could not leave a busy CPU |
+
+Trial 16 was meant for overloaded hosts, and lost there too in three pairs of four. The crawl that MITgcm had shown did not recur with the ocean. On eight of the overloaded CPUs, 300 steps over TCP
+took 1.6 to 4.7 s, and Open MPI took 18 s for 40. So it is neither explained nor mended.
