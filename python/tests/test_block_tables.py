@@ -155,3 +155,25 @@ def test_nor_reach_one_whose_position_is_hidden(make, form):
         total_of(lambda: next(items))
     first = repr(next(items))
     assert total_of(lambda: first) == 1
+
+
+SHARED_STATE = {
+    "random": [random.random, random.gauss],
+    "np.random": [np.random.rand, np.random.randn],
+    "os.environ": [lambda: os.environ.update(TALLY=os.environ["TALLY"] + "|")],
+}
+
+
+@pytest.mark.parametrize("name", SHARED_STATE)
+def test_a_block_that_changes_shared_state_is_refused_after_one_that_did_not(
+    name: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Normal deviates are made in pairs, so every second draw changes only the spare one."""
+    monkeypatch.setenv("TALLY", "")
+    with stencil.Job(reference=True) as job:
+        for change in SHARED_STATE[name] * 2:
+            with job.repeat(1) as loop:
+                loop.break_if(True)
+            with pytest.raises(stencil.BadInput, match=f"`{name}`"), job.repeat(1) as loop:
+                change()
+                loop.break_if(True)

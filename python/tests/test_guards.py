@@ -192,3 +192,20 @@ def test_what_a_handler_raises_is_not_taken_for_a_failure_to_pickle():
                     job.launch(kernel)
     finally:
         signal.signal(signal.SIGUSR1, before)
+
+
+@pytest.mark.parametrize("kind", ["entry", "items"])
+def test_a_guard_that_has_held_sees_a_store_by_specialised_bytecode(kind: str) -> None:
+    def store(subject: Subject, value: object) -> None:
+        subject.error = value
+
+    store(subject := Subject(), None)
+    for value in range(200):
+        guards = Guards()
+        getattr(guards, kind)(vars(subject), *(["error"] if kind == "entry" else []))
+        assert guards.hold()
+        store(subject, value)
+        assert not guards.hold()
+        assert not guards.hold()
+        store(subject, None)
+        assert guards.hold()

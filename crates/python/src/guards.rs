@@ -6,7 +6,6 @@
 mod versions;
 
 use std::ptr::null_mut;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use pyo3::exceptions::{PyAttributeError, PyKeyboardInterrupt};
 use pyo3::ffi;
@@ -15,6 +14,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyList, PyString};
 
+use self::versions::Verified;
 use crate::memory::Memory;
 
 type Object<'py> = Bound<'py, PyAny>;
@@ -28,9 +28,8 @@ pub struct Guards {
 }
 
 enum Guard {
-    Entry { scope: Py<PyDict>, key: Held, value: Option<Held> },
-    Dict { dict: Py<PyDict>, keys: Vec<Held>, values: Option<Vec<Held>> },
-    Namespace { dict: Py<PyDict>, keys: Vec<Held>, values: Vec<Held>, version: AtomicU64 },
+    Entry { scope: Py<PyDict>, key: Held, value: Option<Held>, verified: Verified },
+    Dict { dict: Py<PyDict>, keys: Vec<Held>, values: Option<Vec<Held>>, verified: Verified },
     Items { container: Held, items: Vec<Held> },
     Attribute { owner: Held, name: Py<PyString>, value: Option<Held>, by_value: bool },
     Returns { function: Held, value: Held },
@@ -51,18 +50,15 @@ impl Guards {
         self.guards.iter().try_for_each(|(subject, guard)| {
             visit.call(subject)?;
             match guard {
-                Guard::Entry { scope, key, value } => {
+                Guard::Entry { scope, key, value, .. } => {
                     visit.call(scope)?;
                     visit.call(key)?;
                     visit.call(value)
                 }
-                Guard::Dict { dict, keys, values } => {
+                Guard::Dict { dict, keys, values, .. } => {
                     visit.call(dict)?;
                     all(keys)?;
                     all(values.as_deref().unwrap_or_default())
-                }
-                Guard::Namespace { dict, keys, values, .. } => {
-                    visit.call(dict).and_then(|()| all(keys)).and_then(|()| all(values))
                 }
                 Guard::Items { container, items } => {
                     visit.call(container).and_then(|()| all(items))
@@ -102,20 +98,20 @@ impl Guards {
     /// Guards one entry of a dictionary, or its absence.
     fn entry(&mut self, scope: Bound<'_, PyDict>, key: Held) -> PyResult<()> {
         let value = scope.get_item(&key)?.map(Bound::unbind);
-        let subject = scope.clone().into_any().unbind();
-        self.guards.push((subject, Guard::Entry { scope: scope.unbind(), key, value }));
+        let (subject, verified) = (scope.clone().into_any().unbind(), Verified::for_any_dict());
+        self.guards.push((subject, Guard::Entry { scope: scope.unbind(), key, value, verified }));
         Ok(())
     }
 
     /// Guards which keys a dictionary has.
     fn keys(&mut self, dict: Bound<'_, PyDict>) {
-        self.add_dict(dict, None);
+        self.add_dict(dict, false, Verified::for_any_dict());
     }
 
     /// Guards which objects a dictionary, list or set holds, and their order.
     fn items(&mut self, container: Object<'_>) -> PyResult<()> {
         if let Ok(dict) = container.cast::<PyDict>() {
-            self.add_dict(dict.clone(), Some(dict.iter().map(|(_, v)| v.unbind()).collect()));
+            self.add_dict(dict.clone(), true, Verified::for_any_dict());
             return Ok(());
         }
         let items =
@@ -126,15 +122,9 @@ impl Guards {
     }
 
     /// Like `items` for the dictionary of a module or class, but its size costs nothing.
-    fn namespace(&mut self, dict: Bound<'_, PyDict>) -> PyResult<()> {
-        if !versions::watch(&dict) {
-            return self.items(dict.into_any());
-        }
-        let (keys, values) = dict.iter().map(|(key, value)| (key.unbind(), value.unbind())).unzip();
-        let (subject, version) = (dict.clone().into_any().unbind(), versions::of(&dict).into());
-        self.guards
-            .push((subject, Guard::Namespace { dict: dict.unbind(), keys, values, version }));
-        Ok(())
+    fn namespace(&mut self, dict: Bound<'_, PyDict>) {
+        let verified = Verified::for_namespace(&dict);
+        self.add_dict(dict, true, verified);
     }
 
     /// Guards which object an attribute is, or with `by_value` that it stays equal.
@@ -175,28 +165,22 @@ impl Guards {
 }
 
 impl Guards {
-    fn add_dict(&mut self, dict: Bound<'_, PyDict>, values: Option<Vec<Held>>) {
+    fn add_dict(&mut self, dict: Bound<'_, PyDict>, has_values: bool, verified: Verified) {
+        let values = has_values.then(|| dict.iter().map(|(_, value)| value.unbind()).collect());
         let keys = dict.iter().map(|(key, _)| key.unbind()).collect();
         let subject = dict.clone().into_any().unbind();
-        self.guards.push((subject, Guard::Dict { dict: dict.unbind(), keys, values }));
+        self.guards.push((subject, Guard::Dict { dict: dict.unbind(), keys, values, verified }));
     }
 }
 
 impl Guard {
     fn holds(&self, py: Python<'_>) -> PyResult<bool> {
         let verdict = match self {
-            Self::Entry { scope, key, value } => {
-                scope.bind(py).get_item(key).map(|now| is_same(now.as_ref(), value.as_ref()))
-            }
-            Self::Dict { dict, keys, values } => {
-                Ok(has_entries(dict.bind(py), keys, values.as_deref()))
-            }
-            Self::Namespace { dict, keys, values, version } => {
-                let now = versions::of(dict.bind(py));
-                if now != version.load(Relaxed) && has_entries(dict.bind(py), keys, Some(values)) {
-                    version.store(now, Relaxed);
-                }
-                Ok(now == version.load(Relaxed))
+            Self::Entry { scope, key, value, verified } => verified.test(scope.bind(py), |scope| {
+                scope.get_item(key).map(|now| is_same(now.as_ref(), value.as_ref()))
+            }),
+            Self::Dict { dict, keys, values, verified } => {
+                verified.test(dict.bind(py), |dict| Ok(has_entries(dict, keys, values.as_deref())))
             }
             Self::Items { container, items } => has_items(container.bind(py), items),
             Self::Attribute { owner, name, value, by_value } => {

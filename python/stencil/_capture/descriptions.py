@@ -22,6 +22,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from stencil._capture import caches, introspect
+from stencil._capture.interrupts import weak_entry
 from stencil._capture.introspect import ABSENT, CACHED_FUNCTION, cells, read, root, slots
 from stencil._capture.origin import is_listed
 
@@ -70,6 +71,10 @@ class Description(NamedTuple):
     children: Sequence[tuple[Step, Any]] = ()
 
 
+_codes: dict[int, tuple[weakref.ref[types.CodeType], Description]] = {}
+"""By id, the code objects that have been described. They cannot change."""
+
+
 def describe(thing: Any) -> Description:
     """Describes any object but an atom. Modules, loggers and listed classes give only a name."""
     kind = type(thing)
@@ -77,6 +82,8 @@ def describe(thing: Any) -> Description:
         return _mapping(thing)
     if kind is tuple or kind is list:
         return _sequence(thing)
+    if kind is types.FunctionType and not thing.__dict__:
+        return _function(thing)
     if issubclass(kind, types.ModuleType):
         return Description(namespace(thing).get("__name__"))
     if issubclass(kind, logging.Logger):
@@ -217,24 +224,23 @@ def _parts(own: Any, parts: Iterable[Any]) -> Description:
 
 
 def _function(function: Any) -> Description:
-    closure = cells(function)
-    if function.__globals__.get("__name__") == "functools":
-        # These only remember what `singledispatch` has looked up in its registry.
-        closure = {k: it for k, it in closure.items() if k not in ("dispatch_cache", "cache_token")}
+    module = function.__globals__.get("__name__")
     children = _named(function, "__defaults__", "__kwdefaults__")
-    children += [((CELL, name), cell) for name, cell in closure.items()]
-    own = (
-        function.__qualname__,
-        _code(function.__code__).own,
-        str(function.__globals__.get("__name__")),
-    )
-    return Description(own, children)
+    if function.__closure__:
+        # These only remember what `singledispatch` has looked up in its registry.
+        left_out = ("dispatch_cache", "cache_token") if module == "functools" else ()
+        children += [((CELL, k), it) for k, it in cells(function).items() if k not in left_out]
+    return Description((function.__qualname__, _code(function.__code__).own, str(module)), children)
 
 
 def _code(code: types.CodeType) -> Description:
+    if known := _codes.get(id(code)):
+        return known[1]
     held = [_code(it).own if type(it) is types.CodeType else label(it) for it in code.co_consts]
     text = repr((held, code.co_names)).encode(errors="replace")
-    return Description((code.co_qualname, _digest(code.co_code + text)))
+    described = Description((code.co_qualname, _digest(code.co_code + text)))
+    _codes[id(code)] = weak_entry(_codes, id(code), code), described
+    return described
 
 
 def _cell(cell: types.CellType) -> Description:

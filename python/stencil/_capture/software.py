@@ -4,6 +4,7 @@ The driver describes all that it could import, and all that it has loaded. A hos
 really uses, and compares that with the driver's (`_hosting/admission.py`).
 """
 
+import bisect
 import functools
 import itertools
 import os
@@ -24,7 +25,7 @@ from stencil._libraries import linking
 FILES_MAX = 200
 """An installed package with more modules than this is known only by its release."""
 _RELEASE = re.compile(r"([^-]+)-([^-]+?)(-.*)?\.(dist|egg)-info")
-_RECORDED_FILE = re.compile(r"\n((\w++)[./][^,]*+,sha256=[^,]*)")
+_RECORDED_FILE = re.compile(r"\n(\w++[./][^,]*+,sha256=[^,]*)")
 _LIBRARY = re.compile(r" (/(?!memfd:).*\.so[.\d]*)( \(deleted\))?$")
 _IN_A_PACKAGE = re.compile(r"-packages/(\w+)[^/]*/")
 _PYTHONS_FOLDERS = [sysconfig.get_path("stdlib") + it for it in ("", "/lib-dynload")]
@@ -151,8 +152,12 @@ def _installed_by(release: Path) -> dict[str, str]:
     """For each package of a distribution, words that tell its build from others, if any can."""
     lines = sorted(_RECORDED_FILE.findall("\n" + _read(release / "RECORD")))
     found = dict.fromkeys(_read(release / "top_level.txt").split(), "")
-    for name, group in itertools.groupby(lines, lambda it: it[1]):
-        kept = "".join([line for line, _ in group if "__pycache__" not in line])
+    end = 0
+    while end < len(lines):
+        name = lines[end].partition("/")[0].partition(".")[0]
+        # A package's lines go on with "." or "/", and the character after those is "0".
+        start, end = end, bisect.bisect_left(lines, f"{name}0", end)
+        kept = "".join([it for it in lines[start:end] if "__pycache__" not in it])
         found[name] = f", build {_checksum([kept.encode()])}"
     return found
 

@@ -9,7 +9,6 @@ import re
 import signal
 import sys
 import traceback
-import weakref
 from bdb import BdbQuit
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -29,7 +28,6 @@ from stencil.task import Task, Terms
 
 PRINT_BYTES_MAX = 4096
 """Shorter writes to a pipe are not mixed with those of other processes."""
-_has_run: weakref.WeakSet[Loaded] = weakref.WeakSet()
 
 
 class Labelled(io.TextIOBase):
@@ -116,8 +114,8 @@ def run_noted(kernels: Kernels, loaded: Loaded, arguments: Sequence[Any]) -> Any
         open_files.flush()
     finally:
         _native.Host.pause_notes(was_paused)
-    if isinstance(loaded, Loaded) and loaded not in _has_run:
-        _has_run.add(loaded)
+    if isinstance(loaded, Loaded) and not loaded.has_run:
+        loaded.has_run = True
         noting.exempt_caches()
     return result
 

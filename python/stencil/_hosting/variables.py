@@ -145,7 +145,8 @@ class Variables:
 
     def check(self) -> None:
         """Refuses a task that has read a variable whose value may not be its driver's."""
-        self._read.update(filter(self._is_in_doubt, self._sent.spelled))
+        if self._sent.spelled:
+            self._read.update(filter(self._is_in_doubt, self._sent.spelled))
         if self._unlike:
             self._read.update(self._unlike.keys() & self._reported())
         if not self._read:

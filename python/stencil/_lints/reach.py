@@ -16,7 +16,7 @@ import numpy as np
 from stencil import _native
 from stencil._capture import code_names, descriptions, fortran, introspect, scratch
 from stencil._capture.descriptions import ATOMS, ATTRIBUTE, CELL, PART, Description
-from stencil._capture.guards import copy_of
+from stencil._capture.guards import Guards, copy_of
 from stencil._capture.interrupts import WeakKeys
 from stencil._capture.origin import is_listed, is_users
 from stencil._capture.table import Path, Table, show
@@ -34,6 +34,8 @@ _LARGE_BYTES = 1 << 16
 _LONG_ITEMS = 64
 _LEFT_OUT = Description(None)
 _checksums: WeakKeys[_native.Memory, Any] = WeakKeys()
+_handles: dict[int, type] = {}
+"""By id, the classes for which `is_handle` has been true."""
 
 
 class Reach:
@@ -81,11 +83,15 @@ class Reach:
         return sorted(it for it in named if not is_listed(it))
 
     def _describe(self, thing: Any) -> Description:
-        if scratch.is_declared(thing) and type(thing) is not FunctionType:
-            return _LEFT_OUT
         kind = type(thing)
         if kind is FunctionType:
             return self._function(thing)
+        if scratch.objects and scratch.is_declared(thing):
+            return _LEFT_OUT
+        if id(kind) in _handles:
+            return Description(self._identify(thing))
+        if kind is tuple or kind is dict:
+            return descriptions.describe(thing)
         if kind is list and len(thing) > _LONG_ITEMS and ATOMS.issuperset(map(type, thing)):
             return Description(_pickled_by_value(thing))
         if kind is np.ndarray and thing.nbytes > _LARGE_BYTES and thing.base is None:
@@ -93,6 +99,7 @@ class Reach:
         if issubclass(kind, ModuleType):
             return self._module(thing)
         if is_handle(kind):
+            _handles[id(kind)] = kind
             return Description(self._identify(thing))
         if thing is sys.stdout or thing is sys.stderr:
             return _LEFT_OUT
@@ -118,6 +125,8 @@ class Reach:
             self._words.update(code_names.names(code).words if self._imports is None else ())
             named = (((GLOBAL, it), space[it]) for it in global_names(code) if it in space)
             children = [*children, *named]
+        if not scratch.variables:
+            return Description(own, children)
         declared = {(it, name) for at, name in scratch.variables if at == module for it in _OUTER}
         return Description(own, [it for it in children if it[0] not in declared])
 
@@ -165,11 +174,34 @@ def _pickled_by_value(atoms: list[Any]) -> bytes:
     return file.getvalue()
 
 
-def _surroundings() -> dict[str, Any]:
-    """Libraries draw from the global generators too, as SciPy's distributions do."""
-    return {
-        "random": hash(random.getstate()),
-        "np.random": pickle.dumps(np.random.get_state(legacy=False)),
-        "os.environ": hash(frozenset(vars(os.environ)["_data"].items())),
-        "os.getcwd()": os.readlink("/proc/self/cwd"),
-    }
+class _Surroundings:
+    """The state that any code can reach. Libraries draw from the global generators too."""
+
+    _guards: Guards | None = None
+
+    def __call__(self) -> dict[str, Any]:
+        if self._guards is None or not self._guards.hold():
+            self._guards, guards = None, self._guard()
+            self._digests = {
+                "random": hash(random.getstate()),
+                "np.random": pickle.dumps(np.random.get_state(legacy=False)),
+                "os.environ": hash(frozenset(vars(os.environ)["_data"].items())),
+            }
+            self._guards = guards
+        return {**self._digests, "os.getcwd()": os.readlink("/proc/self/cwd")}
+
+    @staticmethod
+    def _guard() -> Guards | None:
+        """Gives none for a generator that may keep its state outside its own struct."""
+        legacy, guards = vars(np.random.mtrand)["_rand"], Guards()
+        if type(legacy._bit_generator) is not np.random.MT19937:
+            return None
+        for generator in legacy, legacy._bit_generator, vars(random)["_inst"]:
+            guards.inline_state(generator)
+        guards.attributes(vars(random)["_inst"], "gauss_next")
+        guards.attributes(os, "environ")
+        guards.items(vars(os.environ)["_data"])
+        return guards
+
+
+_surroundings = _Surroundings()

@@ -26,8 +26,42 @@ struct Versioned {
 
 static CHANGES: AtomicU64 = AtomicU64::new(0);
 
+/// The version at which a dictionary last passed a guard's test, if its versions can be trusted.
+pub struct Verified(Option<AtomicU64>);
+
+impl Verified {
+    /// From Python 3.13, an instance's dictionary can change without getting a new version.
+    pub fn for_any_dict() -> Self {
+        // SAFETY: it is a constant.
+        Self::untested(unsafe { Py_Version < 0x030D_0000 })
+    }
+
+    /// For a dictionary that is not an instance's.
+    pub fn for_namespace(dict: &Bound<'_, PyDict>) -> Self {
+        Self::untested(watch(dict))
+    }
+
+    fn untested(has_versions: bool) -> Self {
+        Self(has_versions.then(|| u64::MAX.into()))
+    }
+
+    /// Whether `dict` passes `test`, which is skipped if it has not changed since it last did.
+    pub fn test(
+        &self,
+        dict: &Bound<'_, PyDict>,
+        test: impl FnOnce(&Bound<'_, PyDict>) -> PyResult<bool>,
+    ) -> PyResult<bool> {
+        let Some(verified) = &self.0 else { return test(dict) };
+        let now = of(dict);
+        if now != verified.load(Relaxed) && test(dict)? {
+            verified.store(now, Relaxed);
+        }
+        Ok(now == verified.load(Relaxed))
+    }
+}
+
 /// Prepares for `of`, and says whether that will follow this dictionary.
-pub fn watch(dict: &Bound<'_, PyDict>) -> bool {
+fn watch(dict: &Bound<'_, PyDict>) -> bool {
     static WATCHER: OnceLock<Option<(c_int, Watch)>> = OnceLock::new();
     // SAFETY: the interpreter's lock is held, and `id` is that of a watcher.
     let start = |(id, watch): (c_int, Watch)| unsafe { watch(id, dict.as_ptr()) == 0 };
@@ -35,7 +69,7 @@ pub fn watch(dict: &Bound<'_, PyDict>) -> bool {
 }
 
 /// The version of a watched dictionary.
-pub fn of(dict: &Bound<'_, PyDict>) -> u64 {
+fn of(dict: &Bound<'_, PyDict>) -> u64 {
     if !has_own_versions() {
         return CHANGES.load(Relaxed);
     }

@@ -108,8 +108,9 @@ class Packages:
 
     def __init__(self) -> None:
         self.states = States()
-        self.states.learn({"builtins": builtins})
+        # This replaces `builtins.__import__`, which must not count as a change to them.
         self._imports = Imports(self._import)
+        self.states.learn({"builtins": builtins})
         self._needs: Needs | None = None
         self._undo: list[Variable] = []
         self._unlike: dict[bytes, list[Path]] = {}

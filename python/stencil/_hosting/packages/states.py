@@ -40,6 +40,8 @@ class States:
         self._owners = defaultdict[int, set[int]](set)
         """By the id of a guard's subject, the objects that it guards."""
         self._subjects: dict[int, Any] = {}
+        self._verdicts: dict[int, tuple[Guards, bool]] = {}
+        """By id, what `has_changed` last found. That stands while the guards hold."""
 
     def learn(self, modules: Mapping[str, ModuleType]) -> Table:
         """Notes the first contents of the new objects in `modules`. Returns their table."""
@@ -72,11 +74,17 @@ class States:
         firsts = ((key, self._known[key].first) for key in one | other)
         return not any(changed_steps(one.get(key, it), other.get(key, it)) for key, it in firsts)
 
-    def has_changed(self, thing: object) -> bool:
-        """Whether a known object differs from its first contents."""
-        self._touched |= self._broken(self._public)
-        first = self._known[id(thing)].first
-        return id(thing) in self._touched and bool(changed_steps(first, contents(thing)))
+    def has_changed(self, module: ModuleType) -> bool:
+        """Whether a known module differs from its first contents."""
+        if not self._public.hold():
+            self._touched |= self._broken(self._public)
+        if (key := id(module)) not in self._touched:
+            return False
+        if key not in self._verdicts or not self._verdicts[key][0].hold():
+            (guards := Guards()).namespace(namespace(module))
+            steps = changed_steps(self._known[key].first, contents(module))
+            self._verdicts[key] = guards, bool(steps)
+        return self._verdicts[key][1]
 
     def watch(self, is_free: Callable[[Known], bool]) -> None:
         """Makes `public_changes` tell of those from now on, but for the objects that are free."""
