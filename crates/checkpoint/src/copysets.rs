@@ -1,5 +1,6 @@
 //! Which machines hold the copies of each machine's data.
 
+use std::iter::repeat;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -29,10 +30,11 @@ pub type Holder = (MachineName, SocketAddr);
 /// So `n` machines form only `n` sets of three, which few triple failures hit; each holds the data
 /// of exactly three; and one that comes or goes changes the sets of only two others. If their
 /// states differ much in size, [`Copysets::balance`] reorders the ring, and if they must be sent
-/// quickly, [`Copysets::stripe`] divides each among several sets. Where machines have zones or are
-/// durable, [`Inventory::spread`](crate::Inventory::spread) then replaces some holders.
+/// quickly, [`Copysets::stripe`] divides each among several sets. Where machines have zones, are
+/// durable or are left off the ring, [`Inventory::spread`](crate::Inventory::spread) then changes some sets.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Copysets {
+    /// Once the sets are listed, the machines that hold nothing but have sets of their own come last.
     ring: Vec<Holder>,
     /// The indices of `ring`, in the order of their machines' [`place`].
     by_place: Vec<u32>,
@@ -97,14 +99,35 @@ impl Copysets {
         self.is_striped = self.are_full();
     }
 
-    /// Replaces holders in each set that one correlated loss would take whole, if the ring has
-    /// machines that the loss would spare. The one that is in the fewest sets so far steps in.
-    pub(crate) fn spread<'a>(&mut self, domain_of: impl Fn(&MachineName) -> &'a FailureDomain) {
+    /// Lists the sets, with two kinds of change. In both, the machine with the fewest bytes so far steps in.
+    ///
+    /// Each of the `outsiders`, which have data but must hold none, gets sets of its own. And holders are
+    /// replaced in each set that one correlated loss would take whole, if that loss would spare any machine.
+    pub(crate) fn spread<'a>(
+        &mut self,
+        outsiders: Vec<Holder>,
+        state_bytes: impl Fn(&MachineName) -> u64,
+        domain_of: impl Fn(&MachineName) -> &'a FailureDomain,
+    ) {
         let domains = Vec::from_iter(self.ring.iter().map(|(name, _)| domain_of(name)));
-        let mut sets = Vec::from_iter((0..self.ring.len()).map(|owner| self.sets_at(owner)));
-        let mut loads = vec![0_u32; self.ring.len()];
-        sets.iter().flatten().flatten().for_each(|&index| loads[index as usize] += 1);
-        for set in sets.iter_mut().flatten() {
+        let mut sets = Vec::from_iter((0..domains.len()).map(|owner| self.sets_at(owner)));
+        let stripes = sets[0].len();
+        self.ring.extend(outsiders);
+        sets.resize(self.ring.len(), vec![Vec::new(); stripes]);
+        // Every machine has as many stripes, so they need not be weighed. An empty one still counts.
+        let weights = self.ring.iter().map(|(name, _)| u128::from(state_bytes(name)) + 1);
+        let mut loads = vec![0; domains.len()];
+        for (own, weight) in sets.iter().zip(weights.clone()) {
+            own.iter().flatten().for_each(|&index| loads[index as usize] += weight);
+        }
+        let weighed = sets.iter_mut().zip(weights);
+        for (set, weight) in weighed.flat_map(|(own, weight)| own.iter_mut().zip(repeat(weight))) {
+            while set.len() < COPIES {
+                let others = (0..domains.len()).filter(|&it| !set.contains(&(it as u32)));
+                let Some(emptiest) = others.min_by_key(|&it| loads[it]) else { break };
+                set.push(emptiest as u32);
+                loads[emptiest] += weight;
+            }
             // The owner keeps its own copy. Two replacements are enough for the two kinds of loss.
             for place in (1..set.len()).rev() {
                 let holders = set.iter().map(|&index| domains[index as usize]);
@@ -113,11 +136,18 @@ impl Copysets {
                     spared.min_by_key(|&it| loads[it])
                 });
                 let Some(substitute) = substitute else { break };
-                loads[std::mem::replace(&mut set[place], substitute as u32) as usize] -= 1;
-                loads[substitute] += 1;
+                loads[std::mem::replace(&mut set[place], substitute as u32) as usize] -= weight;
+                loads[substitute] += weight;
             }
         }
         self.listed = sets;
+        self.by_place = (0..self.ring.len() as u32).collect();
+        self.by_place.sort_by_cached_key(|&index| place(&self.ring[index as usize].0));
+    }
+
+    /// Whether this machine is on the ring.
+    pub(crate) fn has(&self, machine: &MachineName) -> bool {
+        self.ring[self.position(machine)].0 == *machine
     }
 
     /// The sets that hold `owner`'s data. Each begins with `owner` itself, if it is on the ring.

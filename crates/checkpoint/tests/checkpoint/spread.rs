@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use stencil_checkpoint::{Inventory, Owner};
+use stencil_protocol::node::FromNode;
 use stencil_protocol::{CorrelatedLoss, FailureDomain};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -22,7 +23,7 @@ fn sets(domain_of: impl Fn(u16) -> FailureDomain) -> (BTreeSet<Vec<u16>>, usize)
     let world = World::of((0..1200).map(domain_of).collect());
     let mut copysets = world.inventory.copysets(0).unwrap();
     copysets.stripe();
-    world.inventory.spread(&mut copysets);
+    world.inventory.spread(&mut copysets, |_| 60);
     let (mut sets, mut loads) = (BTreeSet::new(), vec![0; 1200]);
     for set in (0..1200).flat_map(|owner| copysets.of(&machine(owner))) {
         let set = BTreeSet::from_iter(set.iter().map(|holder| number(&holder.0)));
@@ -62,13 +63,38 @@ fn no_rack_and_no_wave_of_preemptions_takes_a_whole_set_of_a_large_cluster() {
     }
 }
 
+/// `--nocapture` shows the table of `journal/stalling-stores.md`.
+#[test]
+fn the_copies_of_machines_whose_disks_are_avoided_are_shared_out() {
+    let cases = [(20, 1, 1), (20, 5, 1), (20, 5, 4), (300, 30, 10)];
+    let fullest = cases.map(|(machines, avoided, zones)| {
+        let mut world = World::of((0..machines).map(|it| domain(it % zones, false)).collect());
+        let refusal = FromNode::NotStored(world.manifest.page(0), "the disk is full".into());
+        (0..avoided).for_each(|it| world.tell(it, &refusal));
+        let mut copysets = world.inventory.copysets(0).unwrap();
+        copysets.stripe();
+        world.inventory.spread(&mut copysets, |_| 60);
+        let mut loads = vec![0_u16; machines.into()];
+        for set in (0..machines).flat_map(|owner| copysets.of(&machine(owner))) {
+            let set = BTreeSet::from_iter(set.iter().map(|holder| number(&holder.0)));
+            assert!(set.len() == 3 && set.iter().all(|&it| it >= avoided), "{set:?}");
+            assert!(zones == 1 || BTreeSet::from_iter(set.iter().map(|it| it % zones)).len() > 1);
+            set.iter().for_each(|&it| loads[usize::from(it)] += 1);
+        }
+        let mean = f64::from(9 * machines) / f64::from(machines - avoided);
+        f64::from(loads.into_iter().max().unwrap()) / mean
+    });
+    println!("{cases:?}: {fullest:.2?}");
+    assert!(fullest.iter().all(|&ratio| ratio < 1.15));
+}
+
 #[test]
 fn a_new_leader_spreads_the_copies_of_a_checkpoint_that_it_begins_at_once() {
     let mut world = World::of((0..5).map(|it| domain(it / 4, false)).collect());
     world.inventory = Inventory::new(0, Default::default());
     (0..5).for_each(|it| world.connect(it));
     let mut copysets = world.inventory.copysets(0).unwrap();
-    world.inventory.spread(&mut copysets);
+    world.inventory.spread(&mut copysets, |_| 60);
     for set in (0..5).flat_map(|owner| copysets.of(&machine(owner))) {
         assert!(set.iter().any(|holder| number(&holder.0) == 4));
     }

@@ -87,7 +87,7 @@ impl World {
         if self.is_striped {
             copysets.stripe();
         }
-        self.inventory.spread(&mut copysets);
+        self.inventory.spread(&mut copysets, |_| 60);
         fields.iter().for_each(|&field| self.manifest.mark_written(FieldId(field)));
         let names: Vec<_> = (0..self.disks.len() as u16).map(machine).collect();
         let ranks = names.iter().map(|name| (name, owned_by(number(name))));

@@ -439,12 +439,13 @@ impl Checkpointer {
             with_room.filter(is_enough).or_else(|| inventory.copysets(now.ms)).or_else(provisional);
         if let Some(mut copysets) = copysets {
             let bytes = bytes_by_machine(job, ranks);
-            copysets.balance(|machine| bytes.get(machine).copied().unwrap_or(0));
+            let state_bytes = |machine: &MachineName| bytes.get(machine).copied().unwrap_or(0);
+            copysets.balance(state_bytes);
             let deadline_ms = schedule.begin_for(now.ms, demand);
             if schedule.needs_stripes(deadline_ms) {
                 copysets.stripe();
             }
-            inventory.spread(&mut copysets);
+            inventory.spread(&mut copysets, state_bytes);
             self.is_for_files = demand.is_for_files;
             // If part of the saved checkpoint is lost, this one inherits nothing.
             let (copysets, is_whole) = (Box::new(copysets), demand.is_saved_lost);
