@@ -3,6 +3,7 @@
 
 Each machine goes with its disk, and with no notice. The stores need nine times the job's state.
 The first two failures show the job their rate, so the steady figures begin with the third.
+The first comes `--calm-s` after the first checkpoint is saved, and the later it comes, the more it undoes.
 """
 
 import contextlib
@@ -18,7 +19,13 @@ from pathlib import Path
 from harness import Stencil, arguments, commits, emit, pids, runs
 
 args = arguments(
-    __doc__, state_mib=40.0, failures=9, work_lost_max="none", parent=tempfile.gettempdir(), runs=1
+    __doc__,
+    state_mib=40.0,
+    failures=9,
+    calm_s=0.0,
+    work_lost_max="none",
+    parent=tempfile.gettempdir(),
+    runs=1,
 )
 
 
@@ -59,6 +66,7 @@ for run in runs(args):
     ):
         while not (cluster.status()["jobs"] and cluster.events("job", "checkpoint_saved")):
             time.sleep(0.5)
+        time.sleep(args.calm_s)
         failed_ms = []
         for count in range(args.failures):
             failed_ms.append(1000 * time.time())
@@ -74,6 +82,7 @@ for run in runs(args):
     emit(
         state_mib=args.state_mib,
         work_lost_max=args.work_lost_max,
+        calm_s=args.calm_s,
         pace=round(whole / calm, 2),
         stall_s=whole_stall,
         steady_pace=round(steady / calm, 2),

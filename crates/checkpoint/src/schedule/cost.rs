@@ -8,12 +8,14 @@ const SMOOTHING: f64 = 0.3;
 /// Compares a job's speed during checkpoints with its speed between them.
 #[derive(Clone, Debug, Default)]
 pub struct CostMeter {
-    /// The latest commit, and its time.
-    last: Option<(u64, Iteration)>,
+    /// The latest commit, and its time if that was seen. The wait for the first may be a restore's.
+    last: Option<(Option<u64>, Iteration)>,
     /// Whether a checkpoint has run since then.
     disturbed: bool,
     quiet: Window,
     saving: Window,
+    /// The latest quiet window with any progress. Saves that run back to back have none between them.
+    usual: Window,
     cost_ms: Option<f64>,
 }
 
@@ -31,12 +33,14 @@ impl CostMeter {
 
     pub fn observe(&mut self, now_ms: u64, iterations: Iteration, is_saving: bool) {
         self.disturbed |= is_saving;
-        let (then_ms, before) = *self.last.get_or_insert((now_ms, iterations));
+        let (then_ms, before) = *self.last.get_or_insert((None, iterations));
         if iterations > before {
-            let window = if self.disturbed { &mut self.saving } else { &mut self.quiet };
-            window.ms += now_ms.saturating_sub(then_ms);
-            window.iterations += iterations.0 - before.0;
-            (self.last, self.disturbed) = (Some((now_ms, iterations)), is_saving);
+            if let Some(then_ms) = then_ms {
+                let window = if self.disturbed { &mut self.saving } else { &mut self.quiet };
+                window.ms += now_ms.saturating_sub(then_ms);
+                window.iterations += iterations.0 - before.0;
+            }
+            (self.last, self.disturbed) = (Some((Some(now_ms), iterations)), is_saving);
         }
     }
 
@@ -47,7 +51,8 @@ impl CostMeter {
 
     /// Takes a sample from the checkpoint that was just saved after `duration_ms`.
     pub fn sample(&mut self, duration_ms: u64) {
-        let (quiet, saving) = (self.quiet, self.saving);
+        let quiet = if self.quiet.iterations > 0 { self.quiet } else { self.usual };
+        let saving = self.saving;
         if quiet.iterations > 0 && saving.iterations > 0 {
             let usual_ms = saving.iterations as f64 * quiet.ms as f64 / quiet.iterations as f64;
             let (limit_ms, seen_ms) = (duration_ms as f64, saving.ms.max(1) as f64);
@@ -58,6 +63,7 @@ impl CostMeter {
             self.cost_ms = Some(before_ms + SMOOTHING * (sample_ms - before_ms));
         }
         self.restart();
+        self.usual = quiet;
     }
 
     /// Drops the unfinished sample.

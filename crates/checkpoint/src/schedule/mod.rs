@@ -20,6 +20,9 @@ const SAVE_FIXED_MS: u64 = 1_000;
 const COST_GUESS_SHARE: f64 = 0.25;
 /// Beside a running job, a machine sends its state this fast, unless that would take too long.
 const DEADLINE_BYTES_PER_MS: u64 = 32 << 10;
+/// Work done during a save stays unsaved, and a slower save costs no less. So one is spread over at
+/// most this many times what it takes at full speed, which leaves the rest of each link to halos.
+const DEADLINE_OVER_FULL_SPEED: u64 = 2;
 /// A failure during a save undoes it. So a save is spread over at most this share of the mean time
 /// between failures, which is then the share of the job's time that its slowness can cost.
 const DEADLINE_MTBF_SHARE: f64 = 0.1;
@@ -27,6 +30,10 @@ const DEADLINE_MTBF_SHARE: f64 = 0.1;
 /// no more than this share of the job's time. The share leaves room for error below 5%.
 const DEFAULT_LIMIT_MS: u64 = 60_000;
 const DEFAULT_LIMIT_COST_SHARE: f64 = 0.03;
+/// Failures come in waves. So the first checkpoint after a rollback comes as soon as it costs no more
+/// than this share of the time since, but not in the first few seconds.
+const WARY_COST_SHARE: f64 = 0.1;
+const WARY_INTERVAL_MIN_MS: u64 = 10_000;
 /// The share of the job's time that may be spent on saving earlier than a cap needs.
 const MARGIN_COST_SHARE: f64 = 0.01;
 /// A save takes this many times as long beside a running job as while the job is held back.
@@ -136,6 +143,8 @@ pub struct Schedule {
     /// For the latest checkpoints: how long each took beside the running job, or would have, and
     /// what the fullest machine held.
     recent: [Option<(u64, u64)>; 3],
+    /// The same for the latest that went at full speed, less the wait for its order.
+    full_speed: Option<(u64, u64)>,
     /// How many checkpoints in a row have failed, and when the next may begin.
     misses: u32,
     retry_at_ms: u64,
@@ -152,6 +161,8 @@ struct Pending {
     began_ms: u64,
     /// Whether the job was meant to pause for it.
     is_pausing: bool,
+    /// Whether it is known to go at full speed.
+    is_hurried: bool,
     /// How long the job has been held back since it began.
     held_ms: u64,
 }
@@ -167,6 +178,7 @@ impl Schedule {
             pending: None,
             latest_began_ms: 0,
             recent: [None; 3],
+            full_speed: None,
             misses: 0,
             retry_at_ms: 0,
             failures: Failures::new(now_ms),
@@ -185,6 +197,13 @@ impl Schedule {
     /// Learns of rollbacks from before this schedule was made, by their ages, oldest first.
     pub fn recall_rollbacks(&mut self, ages_ms: impl Iterator<Item = u64>) {
         ages_ms.for_each(|ms| self.failures.recall(i128::from(self.now_ms) - i128::from(ms)));
+    }
+
+    /// Learns how long the saved checkpoint took, from before this schedule was made.
+    pub fn recall_save(&mut self, duration_ms: u64) {
+        // The state's size then is not known, so it is taken not to have grown.
+        self.recent[0] = Some((duration_ms, u64::MAX));
+        self.full_speed = self.recent[0];
     }
 
     /// Takes in the job's size and speed. Call it regularly.
@@ -236,20 +255,21 @@ impl Schedule {
 
     /// Notes that a checkpoint begins, and returns how many milliseconds its writing may take.
     pub fn begin(&mut self, now_ms: u64) -> u32 {
-        (self.pending, self.latest_began_ms) = (Some(self.new_pending(now_ms)), now_ms);
-        // Until it ends, another failure would repeat the whole replay.
-        if self.rollbacks_unsaved > 0 {
-            return 0;
-        }
-        self.deadline_ms().try_into().unwrap_or(u32::MAX)
+        self.begin_for(now_ms, Demand::default())
     }
 
     /// The same for a checkpoint that may be in demand. Something then waits for it, so it hurries.
     pub fn begin_for(&mut self, now_ms: u64, demand: Demand) -> u32 {
-        let deadline_ms = self.begin(now_ms);
+        // The first save shows how fast the others can go. Until the first after a rollback ends,
+        // another failure would repeat the whole replay.
+        let is_first =
+            self.fixed_ms.is_none() && self.full_speed.is_none() && trial("PACE", 1.0) > 0.0;
+        let is_hurried = is_first || self.rollbacks_unsaved > 0 || demand.is_awaited();
+        self.pending = Some(Pending { is_hurried, ..self.new_pending(now_ms) });
+        self.latest_began_ms = now_ms;
         // One that begins late must hurry too.
-        let room_ms = demand.cap_room_ms.and_then(|ms| (ms - ms / 6).try_into().ok());
-        if demand.is_awaited() { 0 } else { deadline_ms.min(room_ms.unwrap_or(u32::MAX)) }
+        let room_ms = demand.cap_room_ms.map_or(u64::MAX, |ms| ms - ms / 6);
+        if is_hurried { 0 } else { self.deadline_ms().min(room_ms).try_into().unwrap_or(u32::MAX) }
     }
 
     /// Whether a checkpoint with this deadline would take more than half of one link.
@@ -273,7 +293,8 @@ impl Schedule {
     /// Notes that the log has a new saved checkpoint.
     pub fn on_saved(&mut self, now_ms: u64) {
         (self.misses, self.rollbacks_unsaved) = (0, 0);
-        let Some(Pending { began_ms, is_pausing, held_ms }) = self.pending.take() else {
+        let Some(Pending { began_ms, is_pausing, is_hurried, held_ms }) = self.pending.take()
+        else {
             return;
         };
         let (duration_ms, bytes) = (now_ms.saturating_sub(began_ms), self.load.machine_bytes_max);
@@ -284,6 +305,10 @@ impl Schedule {
         } else {
             self.recent[0] = Some((duration_ms, bytes));
             self.meter.sample(duration_ms);
+        }
+        if is_hurried {
+            self.full_speed =
+                self.recent[0].map(|(ms, _)| (ms.saturating_sub(self.load.lag_ms), bytes));
         }
         // Time for which the job was held back is no part of the interval.
         let held_ms = if is_pausing { duration_ms } else { held_ms.min(duration_ms) };
@@ -351,7 +376,7 @@ impl Schedule {
     }
 
     fn new_pending(&self, began_ms: u64) -> Pending {
-        Pending { began_ms, is_pausing: self.should_pause(), held_ms: 0 }
+        Pending { began_ms, is_pausing: self.should_pause(), is_hurried: false, held_ms: 0 }
     }
 
     /// The share of its time that the job loses if it runs on during saves at this interval.
@@ -379,6 +404,7 @@ impl Schedule {
             None => {
                 // A job that fails this often would seldom get as far as its pause.
                 self.failures.recent_gap_ms(self.now_ms).is_none_or(|ms| ms / 2 > cap_ms)
+                    && self.wary_interval_ms() >= cap_ms
                     && self.latest_duration_ms() > PAUSE_MIN_MS
                     && self.pause_share(cap_ms) < self.overlap_share(self.longest_ms(cap_ms))
             }
@@ -392,21 +418,33 @@ impl Schedule {
             let back_to_back_ms = self.latest_duration_ms().min(cap_ms / 2);
             self.longest_ms(cap_ms).max(back_to_back_ms).max(INTERVAL_MIN_MS)
         };
+        let optimum_ms = self.optimum_ms().min(self.wary_interval_ms());
         match (self.fixed_ms, self.cap_ms) {
             (_, Some(cap_ms)) if self.should_pause() => cap_ms.max(INTERVAL_MIN_MS),
             (Some(fixed_ms), None) => fixed_ms,
             (Some(fixed_ms), Some(cap_ms)) => fixed_ms.min(longest_ms(cap_ms)),
-            (None, Some(cap_ms)) => self.optimum_ms().clamp(INTERVAL_MIN_MS, longest_ms(cap_ms)),
+            (None, Some(cap_ms)) => optimum_ms.clamp(INTERVAL_MIN_MS, longest_ms(cap_ms)),
             (None, None) => {
-                let default_ms = longest_ms(DEFAULT_LIMIT_MS).max(self.affordable_ms());
-                self.optimum_ms().clamp(INTERVAL_MIN_MS, default_ms)
+                let default_ms = longest_ms(trial("LIMIT", DEFAULT_LIMIT_MS as f64) as u64)
+                    .max(self.affordable_ms());
+                optimum_ms.clamp(INTERVAL_MIN_MS, default_ms)
             }
+        }
+    }
+
+    /// The longest interval for a job that has saved nothing since a rollback. Others have none.
+    fn wary_interval_ms(&self) -> u64 {
+        let interval_ms = (self.cost_ms() / trial("WARY", WARY_COST_SHARE)) as u64;
+        match self.rollbacks_unsaved {
+            0 if trial("YOUNG", 0.0) > 0.0 => WARY_INTERVAL_MIN_MS.max(self.now_ms / 4),
+            0 => u64::MAX,
+            _ => interval_ms.max(WARY_INTERVAL_MIN_MS),
         }
     }
 
     /// The shortest interval that a limit which the user did not set may impose.
     fn affordable_ms(&self) -> u64 {
-        (self.cost_ms() / DEFAULT_LIMIT_COST_SHARE) as u64
+        (self.cost_ms() / trial("SHARE", DEFAULT_LIMIT_COST_SHARE)) as u64
     }
 
     /// The interval that loses the least time to checkpoints and replay together.
@@ -453,8 +491,11 @@ impl Schedule {
         let gentle_ms = self.load.machine_bytes_max / DEADLINE_BYTES_PER_MS;
         let cap_ms = self.cap_ms.or(self.fixed_ms.is_none().then_some(DEFAULT_LIMIT_MS));
         let churn_ms = (DEADLINE_MTBF_SHARE * self.mtbf_ms()) as u64;
-        let limits_ms =
-            [cap_ms.map(|ms| ms / 5 * 2), self.fixed_ms.map(|ms| ms / 5), Some(churn_ms)];
+        let measured_ms = self.full_speed.filter(|_| trial("PACE", 1.0) > 0.0).map(|it| {
+            trial("TIMES", DEADLINE_OVER_FULL_SPEED as f64) as u64 * self.forecast_ms(it)
+        });
+        let own_ms = self.fixed_ms.map(|ms| ms / 5).or(measured_ms);
+        let limits_ms = [cap_ms.map(|ms| ms / 5 * 2), own_ms, Some(churn_ms)];
         // A retry is late already.
         let deadline_ms = limits_ms.into_iter().flatten().fold(gentle_ms, u64::min);
         deadline_ms >> self.misses.min(2)
@@ -474,6 +515,7 @@ impl Schedule {
             COST_FIXED_MS + gib * COST_CORE_MS_PER_GIB / f64::from(self.load.cores.max(1));
         let sending_ms = self.load.machine_bytes_max / ASSUMED_BYTES_PER_MS;
         let sending_ms = self.recent[0].map_or(sending_ms, |(ms, _)| ms.min(sending_ms));
+        let sending_ms = self.full_speed.map_or(sending_ms, |it| self.forecast_ms(it));
         self.meter.cost_ms().unwrap_or(COST_GUESS_SHARE * sending_ms as f64).max(least_ms)
     }
 
@@ -507,6 +549,8 @@ impl Schedule {
                 "every {every}, which is sooner than asked, so that a failure undoes at most {cap} \
                  when saving takes {takes}"
             )
+        } else if self.interval_ms() == self.wary_interval_ms() {
+            format!("{every} after the latest rollback, since another failure may follow it soon")
         } else if self.interval_ms() >= self.optimum_ms() {
             format!("every {every}, the Young/Daly interval for {basis}")
         } else if self.interval_ms() > self.longest_ms(cap_ms) {
@@ -522,6 +566,10 @@ impl Schedule {
             )
         }
     }
+}
+
+fn trial(name: &str, usual: f64) -> f64 {
+    std::env::var(format!("TRIAL_{name}")).map_or(usual, |it| it.parse().unwrap())
 }
 
 /// A length of time, for a sentence.

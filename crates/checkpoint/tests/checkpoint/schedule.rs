@@ -229,45 +229,92 @@ fn slow_saves_do_not_make_one_due_straight_after_a_rollback() {
     assert!(!schedule.is_due(134_000));
 }
 
-/// A job of 2.4 GB a machine fails every 20 to 30 s for ten minutes, and takes 4 s to run again. An
-/// unpaced save takes `unpaced_ms`. Returns the share of its pace that it keeps, and the longest
-/// time for which it does nothing new, both from its third failure on.
-fn churn(schedule: &mut Schedule, unpaced_ms: u64) -> (f64, u64) {
-    let gaps_ms = (0..24).map(|n| 20_000 + n * 3_700 % 10_000);
-    let (mut now_ms, mut saved, mut furthest, mut news_ms) = (0, 0, 0, 0);
-    let (mut start, mut stall_ms) = ((0, 0), 0);
-    for (count, gap_ms) in gaps_ms.enumerate() {
-        if count == 2 {
-            (start, news_ms, stall_ms) = ((now_ms, furthest), now_ms, 0);
-        }
-        schedule.on_rollback(now_ms);
-        let (mut done, mut pending, failed_ms) = (saved, None, now_ms);
-        while now_ms < failed_ms + gap_ms {
-            now_ms += TICK_MS;
-            schedule.observe(now_ms, load(8, 2_400_000_000));
-            done += if now_ms > failed_ms + 4_000 { TICK_MS } else { 0 };
-            if done > furthest {
-                (furthest, news_ms) = (done, now_ms);
-            }
-            stall_ms = stall_ms.max(now_ms - news_ms);
-            if let Some((at, _)) = pending.take_if(|&mut (_, end_ms)| now_ms >= end_ms) {
-                schedule.on_saved(now_ms);
-                saved = at;
-            } else if done > saved && schedule.is_due(now_ms) {
-                pending = Some((done, now_ms + u64::from(schedule.begin(now_ms)).max(unpaced_ms)));
-            }
-        }
-    }
-    ((furthest - start.1) as f64 / (now_ms - start.0) as f64, stall_ms)
+/// A job of 2.4 GB a machine, which takes 4 s to run again after a failure. Work is in milliseconds.
+struct Model {
+    schedule: Schedule,
+    /// What a save takes at full speed.
+    unpaced_ms: u64,
+    now_ms: u64,
+    saved: u64,
+    saves: u32,
+    furthest: u64,
+    /// When it last did anything new, and the longest that it has gone without.
+    news_ms: u64,
+    stall_ms: u64,
 }
 
+impl Model {
+    fn new(work_lost_max_ms: Option<u64>, unpaced_ms: u64) -> Self {
+        let schedule = Schedule::new(&JobSpec { work_lost_max_ms, ..spec(None, 0) }, 0, 0);
+        let (now_ms, saved, saves, furthest, news_ms, stall_ms) = Default::default();
+        Self { schedule, unpaced_ms, now_ms, saved, saves, furthest, news_ms, stall_ms }
+    }
+
+    /// Runs from the saved checkpoint for so long, and then fails.
+    fn attempt(&mut self, length_ms: u64) {
+        let (mut done, mut pending, began_ms) = (self.saved, None, self.now_ms);
+        while self.now_ms < began_ms + length_ms {
+            self.now_ms += TICK_MS;
+            let (schedule, now_ms) = (&mut self.schedule, self.now_ms);
+            schedule
+                .observe(now_ms, Load { iterations: Iteration(done), ..load(8, 2_400_000_000) });
+            done += if now_ms > began_ms + 4_000 { TICK_MS } else { 0 };
+            if done > self.furthest {
+                (self.furthest, self.news_ms) = (done, now_ms);
+            }
+            self.stall_ms = self.stall_ms.max(now_ms - self.news_ms);
+            if let Some((at, _)) = pending.take_if(|&mut (_, end_ms)| now_ms >= end_ms) {
+                schedule.on_saved(now_ms);
+                (self.saved, self.saves) = (at, self.saves + 1);
+            } else if done > self.saved && schedule.is_due(now_ms) {
+                let takes_ms = u64::from(schedule.begin(now_ms)).max(self.unpaced_ms);
+                pending = Some((done, now_ms + takes_ms));
+            }
+        }
+        self.schedule.on_rollback(self.now_ms);
+    }
+}
+
+/// It fails every 20 to 30 s for ten minutes, and is judged from its third failure on.
 #[test]
 fn a_large_job_keeps_half_its_pace_under_churn_with_or_without_a_cap() {
-    for work_lost_max_ms in [None, Some(60_000)] {
-        let spec = JobSpec { work_lost_max_ms, ..spec(None, 0) };
-        let (pace, stall_ms) = churn(&mut Schedule::new(&spec, 0, 0), 3_000);
-        assert!(pace >= 0.5 && stall_ms < 30_000, "a pace of {pace}, and a stall of {stall_ms} ms");
+    for cap_ms in [None, Some(60_000)] {
+        let (mut job, mut start) = (Model::new(cap_ms, 3_000), (0, 0));
+        job.attempt(0);
+        for count in 0..24 {
+            if count == 2 {
+                (start, job.news_ms, job.stall_ms) = ((job.now_ms, job.furthest), job.now_ms, 0);
+            }
+            job.attempt(20_000 + count * 3_700 % 10_000);
+        }
+        let pace = (job.furthest - start.1) as f64 / (job.now_ms - start.0) as f64;
+        assert!(
+            pace >= 0.5 && job.stall_ms < 30_000,
+            "a pace of {pace}, and a stall of {} ms",
+            job.stall_ms
+        );
     }
+}
+
+/// A wave begins at each of 40 moments, 3 s apart. `--nocapture` shows a row of `journal/churn.md`.
+#[test]
+fn a_wave_of_failures_does_not_make_a_calm_job_repeat_its_whole_replay() {
+    let rows = [None, Some(60_000)].map(|cap_ms| {
+        let stalls_s = |gaps: u64, gap_ms: u64| {
+            let mut stalls_s = Vec::from_iter((0..40).map(|moment| {
+                let mut job = Model::new(cap_ms, 3_000);
+                job.attempt(200_000 + 3_000 * moment);
+                (moment..moment + gaps).for_each(|n| job.attempt(gap_ms + n * 3_700 % 10_000));
+                job.stall_ms / 1_000
+            }));
+            stalls_s.sort_unstable();
+            [0, 20, 39].map(|rank| stalls_s[rank])
+        };
+        let mut calm = Model::new(cap_ms, 3_000);
+        calm.attempt(600_000);
+        (calm.saves, stalls_s(1, 90_000), stalls_s(8, 20_000))
+    });
+    println!("saves in ten calm minutes; stalls after one failure; after a wave: {rows:?}");
 }
 
 #[test]

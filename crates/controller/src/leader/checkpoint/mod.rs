@@ -86,6 +86,9 @@ impl Checkpointer {
                     job.checkpoints.pending.is_some() || job.run.deferral.position().is_some();
                 schedule.inherit(has_pending, job.checkpoints.not_saved.is_some());
                 schedule.recall_rollbacks(job.events.rollback_times_ms().map(since));
+                let took_ms =
+                    saved.and_then(|it| job.events.save_time_ms(it.id)?.checked_sub(it.began_ms));
+                took_ms.into_iter().for_each(|ms| schedule.recall_save(ms));
             }
         }
     }

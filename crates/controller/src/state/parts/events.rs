@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::Iteration;
+use stencil_protocol::CheckpointId;
 use stencil_protocol::status::{Event, EventKind};
 
 const EVENTS_MAX: usize = 8192;
@@ -60,6 +61,12 @@ impl Events {
     pub fn rollback_times_ms(&self) -> impl Iterator<Item = u64> {
         let rollbacks = self.kept.iter().filter(|it| matches!(it.kind, EventKind::Resumed { .. }));
         rollbacks.map(|event| event.time_ms)
+    }
+
+    /// When this checkpoint was saved, if that is still known.
+    pub fn save_time_ms(&self, id: CheckpointId) -> Option<u64> {
+        let is_it = |it: &&Event| matches!(it.kind, EventKind::CheckpointSaved { checkpoint, .. } if checkpoint == id);
+        self.kept.iter().rfind(is_it).map(|event| event.time_ms)
     }
 
     /// How often the job has hung since it last made progress.
