@@ -61,3 +61,28 @@ pub(super) fn evict(file: &File) {
     // It is only advice.
     let _ = fadvise(file, 0, None, Advice::DontNeed);
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn the_blocks_of_one_save_stay_mapped_and_serve_the_next() {
+        let mut addresses = BTreeSet::new();
+        for _save in 0..20 {
+            let blocks = Vec::from_iter((0..100).map(|_| Block::new().unwrap()));
+            addresses.extend(blocks.iter().map(|block| block.as_ptr().addr()));
+        }
+        // Other tests may take some blocks meanwhile.
+        assert!(addresses.len() < 500, "{} blocks were mapped", addresses.len());
+        for mapping in std::fs::read_to_string("/proc/self/maps").unwrap().lines() {
+            let mut ends =
+                mapping.split(['-', ' ']).map(|it| usize::from_str_radix(it, 16).unwrap());
+            let mapped = ends.next().unwrap()..ends.next().unwrap();
+            addresses.retain(|address| !mapped.contains(address));
+        }
+        assert_eq!(addresses.len(), 0, "so many blocks were unmapped");
+    }
+}

@@ -98,7 +98,7 @@ async fn run(
     drop(started.send(Ok(server)));
     let mut sessions = Sessions { store, threads: JoinSet::new(), alive: watch::Sender::new(()) };
     sessions.spawn(async |store| session::scrub(store).await);
-    let writes = Arc::new(Writes::new());
+    let writes = Arc::new(Writes::new(std::thread::available_parallelism().map_or(1, usize::from)));
     loop {
         let has_room = sessions.threads.len() < SESSIONS_MAX;
         tokio::select! {

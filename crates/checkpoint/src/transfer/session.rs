@@ -40,13 +40,12 @@ pub struct Writes {
     places: Semaphore,
     /// Held while a chunk is checked and written, and never while waiting for the network. They are
     /// given in order, so no write falls silent while others move.
-    turns: Semaphore,
+    pub(super) turns: Semaphore,
     moved: Mutex<Instant>,
 }
 
 impl Writes {
-    pub fn new() -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    pub fn new(cores: usize) -> Self {
         let turns = Semaphore::new(TURNS_PER_CORE * cores);
         Self { places: Semaphore::new(WRITES_MAX), turns, moved: Mutex::new(Instant::now()) }
     }

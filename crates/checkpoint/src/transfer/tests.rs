@@ -3,14 +3,28 @@
 use std::sync::Arc;
 
 use stencil_model::{Buffer, FieldId};
+use stencil_net::Listener;
 use stencil_protocol::node::{FromNode, StoreOrder};
 use stencil_protocol::worker::{Shard, ShardWrite};
 use stencil_protocol::{CheckpointId, ConfirmationId, JobId, ShardId, Timeouts};
 
-use super::session::WRITES_MAX;
+use super::session::{WRITES_MAX, Writes, serve};
 use super::*;
+use crate::{Folder, Store};
 
 const PATIENCE: Duration = Duration::from_secs(120);
+const OTHER: PackId =
+    PackId { job: JobId(1), checkpoint: CheckpointId(1), shard: ShardId(1), field: FieldId(0) };
+
+/// Writes a tiny pack of the same checkpoint as [`OTHER`].
+async fn write(access: &Access, holders: Vec<SocketAddr>) -> Result<(), WriteError> {
+    let (PackId { job, checkpoint, field, .. }, partition) = (OTHER, PartitionId(0));
+    let shards = vec![Shard { id: ShardId(0), partitions: partition..=partition, holders }];
+    let write = ShardWrite { checkpoint, shards, fields: vec![field], deadline_ms: 0 };
+    let fields = vec![(field, vec![(partition, Arc::new(Buffer::from(&[7_u8; 8][..])))])];
+    let timeouts = Timeouts::new(200, PATIENCE.as_millis() as u64).unwrap();
+    write_shard(access, timeouts, job, &write, fields).await
+}
 
 #[tokio::test]
 async fn a_busy_store_obeys_orders_and_its_writers_wait_for_their_turn() {
@@ -19,8 +33,7 @@ async fn a_busy_store_obeys_orders_and_its_writers_wait_for_their_turn() {
     let start =
         |nth: usize| StoreServer::start(folders[nth].path(), ([127, 0, 0, 1], 0).into(), &access);
     let (busy, idle) = (start(0).await.unwrap(), start(1).await.unwrap());
-    let (job, checkpoint, field) = (JobId(1), CheckpointId(1), FieldId(0));
-    let other = Request::Put(vec![PackId { job, checkpoint, shard: ShardId(1), field }]);
+    let other = Request::Put(vec![OTHER]);
     let (mut others, key) = (Vec::new(), BulkKey::random().unwrap());
     for nth in 0..2 * WRITES_MAX {
         let mut connection = ask(&access, busy.local_addr(), &other, &key, PATIENCE).await.unwrap();
@@ -32,15 +45,37 @@ async fn a_busy_store_obeys_orders_and_its_writers_wait_for_their_turn() {
     busy.obey(StoreOrder::Confirm(ConfirmationId(1)));
     assert_eq!(events.recv().await, Some(FromNode::Present(ConfirmationId(1))));
 
-    let (partition, holders) = (PartitionId(0), vec![busy.local_addr(), idle.local_addr()]);
-    let shards = vec![Shard { id: ShardId(0), partitions: partition..=partition, holders }];
-    let write = ShardWrite { checkpoint, shards, fields: vec![field], deadline_ms: 0 };
-    let fields = vec![(field, vec![(partition, Arc::new(Buffer::from(&[7_u8; 8][..])))])];
-    let timeouts = Timeouts::new(200, PATIENCE.as_millis() as u64).unwrap();
-    let (written, ()) = tokio::join!(write_shard(&access, timeouts, job, &write, fields), async {
+    let holders = vec![busy.local_addr(), idle.local_addr()];
+    let (written, ()) = tokio::join!(write(&access, holders), async {
         tokio::time::sleep(Duration::from_secs(1)).await;
         drop(others);
     });
     written.unwrap();
     assert_eq!((busy.packs().len(), idle.packs().len()), (1, 1));
+}
+
+#[tokio::test]
+async fn four_writes_work_at_once_on_one_core_and_none_keeps_its_turn_while_it_waits_for_bytes() {
+    let ((access, _), folder) = (Access::generate().unwrap(), tempfile::tempdir().unwrap());
+    let store = Store::open(Folder::new(folder.path()), access.cluster_id()).unwrap();
+    let mut listener = Listener::bind("127.0.0.1:0", &access).await.unwrap();
+    let (address, writes) = (listener.local_addr(), Writes::new(1));
+    let serve_two = async {
+        let first = serve(&store, &writes, listener.accept().await);
+        tokio::join!(first, async { serve(&store, &writes, listener.accept().await).await })
+    };
+    let write_two = async {
+        let (request, key) = (Request::Put(vec![OTHER]), BulkKey::random().unwrap());
+        let mut silent = ask(&access, address, &request, &key, PATIENCE).await.unwrap();
+        assert_eq!(silent.recv::<Admission>().await.unwrap(), Admission::Ready);
+        assert_eq!(writes.turns.available_permits(), 4);
+
+        let turns = writes.turns.acquire_many(4).await.unwrap();
+        let mut written = std::pin::pin!(write(&access, vec![address]));
+        assert!(tokio::time::timeout(Duration::from_secs(1), &mut written).await.is_err());
+        drop(turns);
+        written.await.unwrap();
+    };
+    tokio::join!(serve_two, write_two);
+    assert_eq!(store.packs().len(), 1);
 }
