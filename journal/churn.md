@@ -95,3 +95,10 @@ So snapshots decide the matter where the network is fast and disks are slow, and
 so it would need 4.1 times its state, against a promise of 2.2. And they need a second kind of rollback, to a position that is not saved.
 
 **They are not built.** With fast disks, cheaper saves should reach the target with no more memory, and that work comes first. With slow disks the target cannot be met without them.
+
+## Questions for separate machines
+
+On one host a save crosses no network, so its pace disturbs no halo. Eight machines of eight cores are about the fewest on which a save is striped over six links.
+
+1. With 2.4 GB on each, does a first save at full speed cost a calm job anything?
+2. What pace does that job keep while a machine is replaced every 20 to 30 s, and what limits its saves?

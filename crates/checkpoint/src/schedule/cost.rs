@@ -71,3 +71,27 @@ impl CostMeter {
         *self = Self { cost_ms: self.cost_ms, ..Self::default() };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn saves_are_measured_after_a_long_restore_and_when_they_run_back_to_back() {
+        let (mut meter, mut now_ms, mut iterations) = (CostMeter::default(), 0, Iteration(0));
+        let mut run_for_20_s = |meter: &mut CostMeter, pace, is_saving| {
+            for _ in 0..20 {
+                (now_ms, iterations.0) = (now_ms + 1_000, iterations.0 + pace);
+                meter.observe(now_ms, iterations, is_saving);
+            }
+        };
+        run_for_20_s(&mut meter, 0, false);
+        run_for_20_s(&mut meter, 4, false);
+        let costs_ms = [2, 1].map(|pace| {
+            run_for_20_s(&mut meter, pace, true);
+            meter.sample(20_000);
+            meter.cost_ms()
+        });
+        assert_eq!(costs_ms, [Some(10_000.0), Some(10_000.0 + SMOOTHING * 5_000.0)]);
+    }
+}

@@ -143,7 +143,7 @@ pub struct Schedule {
     /// For the latest checkpoints: how long each took beside the running job, or would have, and
     /// what the fullest machine held.
     recent: [Option<(u64, u64)>; 3],
-    /// The same for the latest that went at full speed, less the wait for its order.
+    /// The same for the latest that went at full speed or beat that one, less the wait for its order.
     full_speed: Option<(u64, u64)>,
     /// How many checkpoints in a row have failed, and when the next may begin.
     misses: u32,
@@ -306,7 +306,7 @@ impl Schedule {
             self.recent[0] = Some((duration_ms, bytes));
             self.meter.sample(duration_ms);
         }
-        if is_hurried {
+        if is_hurried || self.full_speed.is_some_and(|it| duration_ms < self.forecast_ms(it)) {
             self.full_speed =
                 self.recent[0].map(|(ms, _)| (ms.saturating_sub(self.load.lag_ms), bytes));
         }
@@ -442,8 +442,12 @@ impl Schedule {
         }
     }
 
-    /// The shortest interval that a limit which the user did not set may impose.
+    /// The shortest interval that a limit which the user did not set may impose. No work is left
+    /// unsaved for longer on a mere guess at the cost.
     fn affordable_ms(&self) -> u64 {
+        if !self.has_measured_cost() && trial("GUESS", 0.0) == 0.0 {
+            return 0;
+        }
         (self.cost_ms() / trial("SHARE", DEFAULT_LIMIT_COST_SHARE)) as u64
     }
 

@@ -91,6 +91,9 @@ fn the_interval_follows_the_measured_cost_and_the_failures() {
         let mut schedule = Schedule::new(&spec(None, 3_600_000), 0, 0);
         run(&mut schedule, load(1200, 1 << 20), 4_000, slowed);
         (0..rollbacks).for_each(|_| schedule.on_rollback(3_600_000));
+        // The first interval after a rollback has a rule of its own.
+        schedule.on_withdrawn();
+        schedule.on_saved(3_600_000);
         assert!(schedule.policy().reason.contains("the Young/Daly interval"));
         schedule.policy().interval_ms
     };
@@ -121,6 +124,9 @@ fn one_early_failure_does_not_make_saves_run_back_to_back() {
     schedule.observe(0, load(1200, 2_500_000_000));
     let before_ms = schedule.policy().interval_ms;
     schedule.on_rollback(10_000);
+    assert!(schedule.cost_share() < 0.11, "even the first save after it is no burden");
+    schedule.begin(80_000);
+    schedule.on_saved(105_000);
     assert!((before_ms / 2..before_ms).contains(&schedule.policy().interval_ms));
 }
 
@@ -130,8 +136,10 @@ fn a_save_hurries_as_the_cap_runs_out_and_begins_once_the_job_is_held() {
     schedule.observe(0, load(8, 800 << 20));
     let with_room = |ms| Demand { cap_room_ms: Some(ms), is_held: ms == 0, ..Demand::default() };
     assert!(!schedule.should_begin(0, with_room(1)) && schedule.should_begin(0, with_room(0)));
+    assert_eq!(schedule.begin_for(0, with_room(60_000)), 0, "the first goes at full speed");
+    schedule.on_saved(15_000);
     assert_eq!(
-        [60_000, 6_000, 0].map(|ms| schedule.begin_for(0, with_room(ms))),
+        [60_000, 6_000, 0].map(|ms| schedule.begin_for(15_000, with_room(ms))),
         [24_000, 5_000, 0]
     );
 }
@@ -229,6 +237,15 @@ fn slow_saves_do_not_make_one_due_straight_after_a_rollback() {
     assert!(!schedule.is_due(134_000));
 }
 
+#[test]
+fn a_new_leader_goes_on_pausing_a_job_whose_saves_are_slow() {
+    let mut schedule = Schedule::new(&spec(None, 60_000), 0, 45_000);
+    schedule.recall_save(41_000);
+    schedule.observe(0, load(300, 800 << 20));
+    schedule.on_rollback(3_000);
+    assert!(!schedule.is_due(62_000), "a save would halve the pace of the replay");
+}
+
 /// A job of 2.4 GB a machine, which takes 4 s to run again after a failure. Work is in milliseconds.
 struct Model {
     schedule: Schedule,
@@ -323,18 +340,20 @@ fn saves_hurry_after_a_rollback_follow_the_failures_and_calm_down_again() {
     let save = |schedule: &mut Schedule, now_ms| {
         schedule.observe(now_ms, load(8, 800 << 20));
         let deadline_ms = schedule.begin(now_ms);
-        schedule.on_saved(now_ms);
+        // At full speed it takes 4 s, once the workers have reached it.
+        schedule.on_saved(now_ms + 400 + u64::from(deadline_ms).max(4_000));
         deadline_ms
     };
-    assert_eq!(save(&mut schedule, 60_000), 24_000);
+    assert_eq!([30_000, 60_000].map(|ms| save(&mut schedule, ms)), [0, 8_000]);
     // Two rollbacks in a row are one failure, which says nothing of a rate.
     [100_000, 102_000].into_iter().for_each(|now_ms| schedule.on_rollback(now_ms));
-    assert_eq!([110_000, 120_000].map(|ms| save(&mut schedule, ms)), [0, 24_000]);
+    assert_eq!([110_000, 115_000].map(|ms| save(&mut schedule, ms)), [0, 8_000]);
     schedule.on_rollback(125_000);
-    let deadlines = [130_000, 140_000, 225_000, 500_000].map(|ms| save(&mut schedule, ms));
-    assert_eq!(deadlines, [0, 2_500, 10_000, 24_000]);
+    let deadlines = [130_000, 140_000, 175_000, 500_000].map(|ms| save(&mut schedule, ms));
+    assert_eq!(deadlines, [0, 2_500, 5_000, 8_000]);
 
     let mut successor = Schedule::new(&spec(None, 60_000), 0, 0);
+    successor.recall_save(4_000);
     successor.recall_rollbacks([3_600_000, 30_000, 5_000].into_iter());
     assert_eq!(save(&mut successor, 0), 2_500);
 }
