@@ -67,6 +67,8 @@ pub struct Load {
     pub lag_ms: u64,
     /// Whether its cap on lost work holds it back.
     pub is_held: bool,
+    /// Whether this attempt has committed anything beyond the saved checkpoint.
+    pub has_advanced: bool,
 }
 
 /// The reasons to begin a checkpoint before its interval is over.
@@ -212,6 +214,11 @@ impl Schedule {
             // Workers that are still restoring their state have not reported its size.
             load.state_bytes = load.state_bytes.max(self.load.state_bytes);
             load.machine_bytes_max = load.machine_bytes_max.max(self.load.machine_bytes_max);
+            // A restore uses up at most half of the interval, or the save would have no work in it.
+            if !load.has_advanced {
+                let earliest_ms = i128::from(now_ms) - i128::from(self.wait_ms() / 2);
+                self.interval_began_ms = self.interval_began_ms.max(earliest_ms);
+            }
         }
         if let Some(pending) = self.pending.as_mut().filter(|_| load.is_held) {
             pending.held_ms += now_ms.saturating_sub(self.now_ms);
@@ -246,11 +253,9 @@ impl Schedule {
 
     /// Whether the interval is over.
     pub fn is_due(&self, now_ms: u64) -> bool {
-        // A job that fails more often than its interval must still gain ground.
-        let interval_ms = self.interval_ms() >> self.rollbacks_unsaved.saturating_sub(1).min(16);
         self.pending.is_none()
             && now_ms >= self.retry_at_ms
-            && i128::from(now_ms) - self.interval_began_ms >= i128::from(interval_ms)
+            && i128::from(now_ms) - self.interval_began_ms >= i128::from(self.wait_ms())
     }
 
     /// Notes that a checkpoint begins, and returns how many milliseconds its writing may take.
@@ -409,6 +414,11 @@ impl Schedule {
                     && self.pause_share(cap_ms) < self.overlap_share(self.longest_ms(cap_ms))
             }
         })
+    }
+
+    /// The present interval. A job that fails more often than the usual one must still gain ground.
+    fn wait_ms(&self) -> u64 {
+        self.interval_ms() >> self.rollbacks_unsaved.saturating_sub(1).min(16)
     }
 
     fn interval_ms(&self) -> u64 {

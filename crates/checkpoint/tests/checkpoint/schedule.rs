@@ -42,6 +42,7 @@ fn load(machines: u32, bytes_each: u64) -> Load {
         iterations,
         lag_ms: 400,
         is_held: false,
+        has_advanced: true,
     }
 }
 
@@ -238,6 +239,15 @@ fn slow_saves_do_not_make_one_due_straight_after_a_rollback() {
 }
 
 #[test]
+fn a_slow_restore_leaves_half_an_interval_of_work_for_the_first_save() {
+    let mut schedule = Schedule::new(&spec(Some(10_000), 60_000), 0, 0);
+    schedule.on_rollback(0);
+    schedule.observe(12_000, Load { has_advanced: false, ..load(8, 320 << 20) });
+    schedule.observe(12_100, load(8, 320 << 20));
+    assert!(!schedule.is_due(16_999) && schedule.is_due(17_000));
+}
+
+#[test]
 fn a_new_leader_goes_on_pausing_a_job_whose_saves_are_slow() {
     let mut schedule = Schedule::new(&spec(None, 60_000), 0, 45_000);
     schedule.recall_save(41_000);
@@ -273,8 +283,14 @@ impl Model {
         while self.now_ms < began_ms + length_ms {
             self.now_ms += TICK_MS;
             let (schedule, now_ms) = (&mut self.schedule, self.now_ms);
-            schedule
-                .observe(now_ms, Load { iterations: Iteration(done), ..load(8, 2_400_000_000) });
+            schedule.observe(
+                now_ms,
+                Load {
+                    iterations: Iteration(done),
+                    has_advanced: done > self.saved,
+                    ..load(8, 2_400_000_000)
+                },
+            );
             done += if now_ms > began_ms + 4_000 { TICK_MS } else { 0 };
             if done > self.furthest {
                 (self.furthest, self.news_ms) = (done, now_ms);
