@@ -61,13 +61,18 @@ impl Run {
             let latest = |kernel| Some((kernel, times.latest(kernel, TaskKind::Launch)?));
             (id == tile_in(id)).then(|| Vec::from_iter(times.kernels().filter_map(latest)))
         });
-        let mut sums = BTreeMap::<_, f64>::new();
+        // After a restore, the first grant can end when only a few tiles have run. They stand for all.
+        let tiles_a_core = latest.len() as f64 / self.board.cores() as f64;
+        let mut sums = BTreeMap::<_, (f64, f64)>::new();
         for (kernel, time) in latest.into_iter().flatten() {
-            *sums.entry(kernel).or_default() +=
-                time.as_secs_f64() * 1e6 / self.board.cores() as f64;
+            let (us, tiles) = sums.entry(kernel).or_default();
+            (*us, *tiles) = (*us + time.as_secs_f64() * 1e6, *tiles + 1.0);
         }
         if !sums.is_empty() {
-            let times = sums.into_iter().map(|(kernel, us)| (kernel, us as u32)).collect();
+            let times = sums
+                .into_iter()
+                .map(|(kernel, (us, tiles))| (kernel, (us / tiles * tiles_a_core) as u32))
+                .collect();
             self.outbox.tell(|assignment| FromWorker::LaunchTimes(assignment, times));
         }
     }
