@@ -99,7 +99,8 @@ impl Copysets {
         self.is_striped = self.are_full();
     }
 
-    /// Lists the sets, with two kinds of change. In both, the machine with the fewest bytes so far steps in.
+    /// Lists the sets, with two kinds of change. In both, the machine whose disk would be
+    /// emptiest steps in, counting the `held_bytes` that stay there until this checkpoint is saved.
     ///
     /// Each of the `outsiders`, which have data but must hold none, gets sets of its own. And holders are
     /// replaced in each set that one correlated loss would take whole, if that loss would spare any machine.
@@ -107,16 +108,18 @@ impl Copysets {
         &mut self,
         outsiders: Vec<Holder>,
         state_bytes: impl Fn(&MachineName) -> u64,
+        held_bytes: impl Fn(&MachineName) -> u128,
         domain_of: impl Fn(&MachineName) -> &'a FailureDomain,
     ) {
         let domains = Vec::from_iter(self.ring.iter().map(|(name, _)| domain_of(name)));
         let mut sets = Vec::from_iter((0..domains.len()).map(|owner| self.sets_at(owner)));
         let stripes = sets[0].len();
+        // Loads are in bytes times stripes. An empty state still counts for something.
+        let mut loads =
+            Vec::from_iter(self.ring.iter().map(|(name, _)| held_bytes(name) * stripes as u128));
         self.ring.extend(outsiders);
         sets.resize(self.ring.len(), vec![Vec::new(); stripes]);
-        // Every machine has as many stripes, so they need not be weighed. An empty one still counts.
         let weights = self.ring.iter().map(|(name, _)| u128::from(state_bytes(name)) + 1);
-        let mut loads = vec![0; domains.len()];
         for (own, weight) in sets.iter().zip(weights.clone()) {
             own.iter().flatten().for_each(|&index| loads[index as usize] += weight);
         }

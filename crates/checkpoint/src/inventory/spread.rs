@@ -35,12 +35,17 @@ impl Spread {
 impl Inventory {
     /// Replaces holders in the sets that one zone's loss, or a preemption, would take whole, and
     /// gives the data of machines that are off the ring to the emptiest disks. Call it last.
+    /// If there is anything to do, it costs O(copies).
     pub fn spread(&self, copysets: &mut Copysets, state_bytes: impl Fn(&MachineName) -> u64) {
         let is_outside = |name| copysets.are_full() && state_bytes(name) > 0 && !copysets.has(name);
         let outside = self.machines.iter().filter(|&(name, _)| is_outside(name));
         let outsiders = Vec::from_iter(outside.map(|(name, it)| (name.clone(), it.store)));
         if self.spread.unavoidable.is_some() || !outsiders.is_empty() {
-            copysets.spread(outsiders, state_bytes, |name| self.domain(name));
+            let held_bytes = |name: &MachineName| {
+                let entries = self.packs_on(name).filter_map(|pack| self.copies.get(pack));
+                entries.map(|it| u128::from(it.bytes)).sum()
+            };
+            copysets.spread(outsiders, state_bytes, held_bytes, |name| self.domain(name));
         }
     }
 
