@@ -267,8 +267,7 @@ impl Schedule {
     pub fn begin_for(&mut self, now_ms: u64, demand: Demand) -> u32 {
         // The first save shows how fast the others can go. Until the first after a rollback ends,
         // another failure would repeat the whole replay.
-        let is_first =
-            self.fixed_ms.is_none() && self.full_speed.is_none() && trial("PACE", 1.0) > 0.0;
+        let is_first = self.fixed_ms.is_none() && self.full_speed.is_none();
         let is_hurried = is_first || self.rollbacks_unsaved > 0 || demand.is_awaited();
         self.pending = Some(Pending { is_hurried, ..self.new_pending(now_ms) });
         self.latest_began_ms = now_ms;
@@ -435,8 +434,7 @@ impl Schedule {
             (Some(fixed_ms), Some(cap_ms)) => fixed_ms.min(longest_ms(cap_ms)),
             (None, Some(cap_ms)) => optimum_ms.clamp(INTERVAL_MIN_MS, longest_ms(cap_ms)),
             (None, None) => {
-                let default_ms = longest_ms(trial("LIMIT", DEFAULT_LIMIT_MS as f64) as u64)
-                    .max(self.affordable_ms());
+                let default_ms = longest_ms(DEFAULT_LIMIT_MS).max(self.affordable_ms());
                 optimum_ms.clamp(INTERVAL_MIN_MS, default_ms)
             }
         }
@@ -444,9 +442,8 @@ impl Schedule {
 
     /// The longest interval for a job that has saved nothing since a rollback. Others have none.
     fn wary_interval_ms(&self) -> u64 {
-        let interval_ms = (self.cost_ms() / trial("WARY", WARY_COST_SHARE)) as u64;
+        let interval_ms = (self.cost_ms() / WARY_COST_SHARE) as u64;
         match self.rollbacks_unsaved {
-            0 if trial("YOUNG", 0.0) > 0.0 => WARY_INTERVAL_MIN_MS.max(self.now_ms / 4),
             0 => u64::MAX,
             _ => interval_ms.max(WARY_INTERVAL_MIN_MS),
         }
@@ -455,10 +452,10 @@ impl Schedule {
     /// The shortest interval that a limit which the user did not set may impose. No work is left
     /// unsaved for longer on a mere guess at the cost.
     fn affordable_ms(&self) -> u64 {
-        if !self.has_measured_cost() && trial("GUESS", 0.0) == 0.0 {
+        if !self.has_measured_cost() {
             return 0;
         }
-        (self.cost_ms() / trial("SHARE", DEFAULT_LIMIT_COST_SHARE)) as u64
+        (self.cost_ms() / DEFAULT_LIMIT_COST_SHARE) as u64
     }
 
     /// The interval that loses the least time to checkpoints and replay together.
@@ -505,9 +502,7 @@ impl Schedule {
         let gentle_ms = self.load.machine_bytes_max / DEADLINE_BYTES_PER_MS;
         let cap_ms = self.cap_ms.or(self.fixed_ms.is_none().then_some(DEFAULT_LIMIT_MS));
         let churn_ms = (DEADLINE_MTBF_SHARE * self.mtbf_ms()) as u64;
-        let measured_ms = self.full_speed.filter(|_| trial("PACE", 1.0) > 0.0).map(|it| {
-            trial("TIMES", DEADLINE_OVER_FULL_SPEED as f64) as u64 * self.forecast_ms(it)
-        });
+        let measured_ms = self.full_speed.map(|it| DEADLINE_OVER_FULL_SPEED * self.forecast_ms(it));
         let own_ms = self.fixed_ms.map(|ms| ms / 5).or(measured_ms);
         let limits_ms = [cap_ms.map(|ms| ms / 5 * 2), own_ms, Some(churn_ms)];
         // A retry is late already.
@@ -580,10 +575,6 @@ impl Schedule {
             )
         }
     }
-}
-
-fn trial(name: &str, usual: f64) -> f64 {
-    std::env::var(format!("TRIAL_{name}")).map_or(usual, |it| it.parse().unwrap())
 }
 
 /// A length of time, for a sentence.

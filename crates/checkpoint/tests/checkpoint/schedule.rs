@@ -331,7 +331,7 @@ fn a_large_job_keeps_half_its_pace_under_churn_with_or_without_a_cap() {
 
 /// A wave begins at each of 40 moments, 3 s apart. `--nocapture` shows a row of `journal/churn.md`.
 #[test]
-fn a_wave_of_failures_does_not_make_a_calm_job_repeat_its_whole_replay() {
+fn a_calm_job_saves_seldom_and_its_replay_saves_on_the_way_through_a_wave() {
     let rows = [None, Some(60_000)].map(|cap_ms| {
         let stalls_s = |gaps: u64, gap_ms: u64| {
             let mut stalls_s = Vec::from_iter((0..40).map(|moment| {
@@ -348,6 +348,10 @@ fn a_wave_of_failures_does_not_make_a_calm_job_repeat_its_whole_replay() {
         (calm.saves, stalls_s(1, 90_000), stalls_s(8, 20_000))
     });
     println!("saves in ten calm minutes; stalls after one failure; after a wave: {rows:?}");
+    for (saves, [_, median_s, longest_s], wave_s) in rows {
+        assert!(saves <= 12 && median_s < 35 && longest_s <= 60);
+        assert!(wave_s[0] < 15 && wave_s[1] < 62 && wave_s[2] < 105);
+    }
 }
 
 #[test]

@@ -108,7 +108,8 @@ fn a_move_is_refused_while_a_replay_waits_for_machines() {
 }
 
 /// Every 20 to 30 s, a machine that works for the job goes with its disk, and a new one comes.
-/// Checkpoints follow the default policy for 800 MiB a machine, with and without a cap. The first two failures show the rate.
+/// Checkpoints follow the default policy for 800 MiB a machine, with and without a cap. The job is judged from the
+/// first failure on, and again from the third, when it knows their rate.
 #[test]
 fn a_job_keeps_half_its_pace_while_machines_are_replaced_twice_a_minute() {
     for (seed, work_lost_max_ms) in [(0, None), (1, Some(60_000)), (2, None)] {
@@ -133,7 +134,7 @@ fn a_job_keeps_half_its_pace_while_machines_are_replaced_twice_a_minute() {
         });
         let calm = pace(began, progress(&mut world));
 
-        let mut seen = Vec::new();
+        let (mut seen, mut third) = (Vec::new(), 0);
         for count in 0..10 {
             let victim =
                 world.pids(Role::Worker).into_iter().find(|&it| world.assignment_of(it).is_some());
@@ -146,12 +147,15 @@ fn a_job_keeps_half_its_pace_while_machines_are_replaced_twice_a_minute() {
             }
             for _ in 0..20 + (7 * count + seed) % 11 {
                 world.run_for(SECOND);
-                seen.extend((count >= 2).then(|| progress(&mut world)));
+                seen.push(progress(&mut world));
+                third += usize::from(count < 2);
             }
         }
-        let kept = pace(seen[0], seen[seen.len() - 1]) / calm;
-        let stall_s = seen.chunk_by(|a, b| a.1 == b.1).map(<[_]>::len).max().unwrap();
-        assert!(kept >= 0.5 && stall_s < 30, "{seed}: kept {kept}, stalled {stall_s} s");
+        for seen in [&seen[..], &seen[third..]] {
+            let kept = pace(seen[0], seen[seen.len() - 1]) / calm;
+            let stall_s = seen.chunk_by(|a, b| a.1 == b.1).map(<[_]>::len).max().unwrap();
+            assert!(kept >= 0.5 && stall_s < 30, "{seed}: kept {kept}, stalled {stall_s} s");
+        }
         assert!(conclude(world)["a rollback to a checkpoint"] >= 10);
     }
 }
