@@ -18,6 +18,8 @@ const COST_CORE_MS_PER_GIB: f64 = 4_000.0;
 const SAVE_FIXED_MS: u64 = 1_000;
 /// Until it is measured, a checkpoint is taken to cost this share of the time that its bytes take.
 const COST_GUESS_SHARE: f64 = 0.25;
+/// A save that took over this many times what its bytes should have was waiting for something else.
+const SLOWNESS_MAX: u64 = 8;
 /// Beside a running job, a machine sends its state this fast, unless that would take too long.
 const DEADLINE_BYTES_PER_MS: u64 = 32 << 10;
 /// Work done during a save stays unsaved, and a slower save costs no less. So one is spread over at
@@ -67,8 +69,8 @@ pub struct Load {
     pub lag_ms: u64,
     /// Whether its cap on lost work holds it back.
     pub is_held: bool,
-    /// Whether this attempt has committed anything beyond the saved checkpoint.
-    pub has_advanced: bool,
+    /// Whether this attempt has work beyond the saved checkpoint, and has yet to commit any of it.
+    pub is_restoring: bool,
 }
 
 /// The reasons to begin a checkpoint before its interval is over.
@@ -203,8 +205,9 @@ impl Schedule {
 
     /// Learns how long the saved checkpoint took, from before this schedule was made.
     pub fn recall_save(&mut self, duration_ms: u64) {
-        // The state's size then is not known, so it is taken not to have grown.
-        self.recent[0] = Some((duration_ms, u64::MAX));
+        // The state's size then is not known, so it is taken not to have grown. The time may
+        // include a long kernel, or a jump of the clock.
+        self.recent[0] = Some((duration_ms.min(DEFAULT_LIMIT_MS), u64::MAX));
         self.full_speed = self.recent[0];
     }
 
@@ -215,7 +218,7 @@ impl Schedule {
             load.state_bytes = load.state_bytes.max(self.load.state_bytes);
             load.machine_bytes_max = load.machine_bytes_max.max(self.load.machine_bytes_max);
             // A restore uses up at most half of the interval, or the save would have no work in it.
-            if !load.has_advanced {
+            if load.is_restoring {
                 let earliest_ms = i128::from(now_ms) - i128::from(self.wait_ms() / 2);
                 self.interval_began_ms = self.interval_began_ms.max(earliest_ms);
             }
@@ -523,8 +526,10 @@ impl Schedule {
         let least_ms =
             COST_FIXED_MS + gib * COST_CORE_MS_PER_GIB / f64::from(self.load.cores.max(1));
         let sending_ms = self.load.machine_bytes_max / ASSUMED_BYTES_PER_MS;
-        let sending_ms = self.recent[0].map_or(sending_ms, |(ms, _)| ms.min(sending_ms));
-        let sending_ms = self.full_speed.map_or(sending_ms, |it| self.forecast_ms(it));
+        let sending_ms = match self.full_speed {
+            Some(it) => self.forecast_ms(it).min(SLOWNESS_MAX * sending_ms),
+            None => self.recent[0].map_or(sending_ms, |(ms, _)| ms.min(sending_ms)),
+        };
         self.meter.cost_ms().unwrap_or(COST_GUESS_SHARE * sending_ms as f64).max(least_ms)
     }
 

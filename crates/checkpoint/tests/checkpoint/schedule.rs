@@ -42,7 +42,7 @@ fn load(machines: u32, bytes_each: u64) -> Load {
         iterations,
         lag_ms: 400,
         is_held: false,
-        has_advanced: true,
+        is_restoring: false,
     }
 }
 
@@ -242,7 +242,7 @@ fn slow_saves_do_not_make_one_due_straight_after_a_rollback() {
 fn a_slow_restore_leaves_half_an_interval_of_work_for_the_first_save() {
     let mut schedule = Schedule::new(&spec(Some(10_000), 60_000), 0, 0);
     schedule.on_rollback(0);
-    schedule.observe(12_000, Load { has_advanced: false, ..load(8, 320 << 20) });
+    schedule.observe(12_000, Load { is_restoring: true, ..load(8, 320 << 20) });
     schedule.observe(12_100, load(8, 320 << 20));
     assert!(!schedule.is_due(16_999) && schedule.is_due(17_000));
 }
@@ -287,7 +287,7 @@ impl Model {
                 now_ms,
                 Load {
                     iterations: Iteration(done),
-                    has_advanced: done > self.saved,
+                    is_restoring: done == self.saved,
                     ..load(8, 2_400_000_000)
                 },
             );

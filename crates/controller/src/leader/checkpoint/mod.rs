@@ -484,7 +484,8 @@ impl Checkpointer {
                 iterations: job.run.committed_mark.iteration,
                 lag_ms: job.run.blocks_ahead() * block_us / 1000,
                 is_held: cap.is_holding(),
-                has_advanced: job.run.committed_mark.statement > job.history.base.statement,
+                is_restoring: job.run.sequenced.statement > job.history.base.statement
+                    && job.run.committed_mark.statement == job.history.base.statement,
             };
             schedule.observe(now_ms, load);
             // Until every rank has reported, the size of the state is not known.
