@@ -96,6 +96,44 @@ so it would need 4.1 times its state, against a promise of 2.2. And they need a 
 
 **They are not built.** With fast disks, cheaper saves should reach the target with no more memory, and that work comes first. With slow disks the target cannot be met without them.
 
+## The first failures of a wave
+
+The stall of 65 s came from three rules, none of which was about churn.
+
+1. **A calm save was spread over 24 s, even where it could end in 3.** Work done during a save is unsaved, so even the best moment for a failure undid 24 s. [A slow save is no cheaper](striped-checkpoints.md#beside-the-job-an-even-pace-is-cheapest).
+   Now the first save goes at full speed, and later ones take at most twice as long. Under a cap that also lengthens the interval.
+2. **A guess could leave 200 s unsaved.** With no cap, the interval grows until saves cost 3%, and before the first save that cost was a guess from the state's size. Now the first comes within a minute.
+3. **A replay saved nothing on its way.** One failure gave no rate, so the next save came a whole interval later. Now it comes after ten times its cost, which is one more save for each failure at most.
+   This is the idea that the model above refuted. It gains little unless the saves after it are quick too.
+
+This is a **model** (`a_calm_job_saves_seldom` in the schedule's tests), with 2.4 GB a machine, saves of 3 s that do not slow the job, and 4 s to recover. A wave is a failure every 20 to 30 s.
+It begins at each of 40 moments of a job that has been calm for over three minutes, and a cell has the least, the median and the longest of those stalls. The rivals are in the commit "Count what a disk already holds when copies are shared out".
+
+| No cap | Saves in ten calm minutes | Stall after one failure | In a wave |
+|---|---|---|---|
+| Before | 10 | 28, 49, over 90 s | 36, 94, 203 s |
+| Only the first change | 8 | 7, 31, over 90 s | 20, 67, 193 s |
+| Only the second | 14 | 28, 46, 64 s | 60, 94, 140 s |
+| Only the third | 10 | 28, 49, over 90 s | 28, 91, 203 s |
+| The first two | 12 | 11, 32, 59 s | 21, 68, 124 s |
+| **All three** | 12 | 11, 32, 59 s | 14, 59, 101 s |
+| And no pacing at all | 11 | 7, 31, 58 s | 13, 46, 113 s |
+| And a young job saves after each quarter of its age | 17 | 11, 38, 59 s | 15, 66, 116 s |
+| And aiming to lose 25 s, within the same 3% | 15 | 11, 30, 47 s | 14, 49, 89 s |
+| And aiming to lose 20 s, whatever it costs | 47 | 9, 15, 21 s | 12, 18, 21 s |
+| **A cap of 60 s** | | | |
+| Before | 23 | 28, 40, 50 s | 39, 70, 105 s |
+| **All three** | 12 | 11, 32, **59 s** | 14, 59, 101 s |
+
+**So the bound of 30 s holds only for a wave that begins soon after a save.** The one design that always keeps it saves every 13 s for ever. At 1.2 s a save, that is 9% of a calm job against 2.4%,
+to spare it about 40 s when a wave begins. That pays only if a new wave comes every ten minutes, so it is not the default. A cap of 20 s asks for it.
+
+A young job's extra saves would help only if the wave came in its first minute, and every job would pay for them. Aiming for 25 s would raise the cost of every middling job to the full 3%.
+Saves with no pacing [cost more](full-size-checkpoints.md#the-floor-is-64-s-and-it-is-the-networks) on a real network, which the model does not show.
+
+**A fourth rule showed only with real processes.** On a host with a load of 110, a restore took longer than the interval of 11 s. The one save in six failures then held seven steps, and the job kept none of its pace.
+Eight machines did the same, with one step in each save. So a restore now uses up at most half of an interval.
+
 ## Questions for separate machines
 
 On one host a save crosses no network, so its pace disturbs no halo. Eight machines of eight cores are about the fewest on which a save is striped over six links.

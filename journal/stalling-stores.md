@@ -59,7 +59,11 @@ That was more than the documented six to eight times the state, and it was a bug
 By the third save, five of the 20 machines took no copies. Theirs crowded onto their neighbours on the ring, one of which took nearly twice its share.
 
 A holder is now used again once every pack with which it was late has arrived from its writer. The fullest disk then held 6.4 times a machine's mean state.
-**The cost** is that a slow machine stays in the copysets. The copies of a machine that is rightly passed over still go to its neighbours, and are not spread evenly.
+**The cost** is that a slow machine stays in the copysets. 
+A machine that was rightly passed over still used the sets of the next one on the ring, whose load so rose by a third for each such neighbour. Now each of its shards goes to the three disks that would be emptiest.
+With 1 or 5 of 20 machines passed over, or 30 of 300, the fullest disk gets at most 1.06 times the mean (the real code, with equal states; `spread.rs` in the checkpoint's tests). That adds three copysets for each such machine, and no stored type changed.
+
+**What failed.** The first version weighed only the new checkpoint. The same disks then took the odd copies each time, and a test with disks of the advised size could save nothing for ten seconds. It now counts what each disk holds already.
 
 ## On 300 machines
 
@@ -75,7 +79,13 @@ The job and the machines are [as before](on-separate-machines.md#300-machines), 
 | Longest wait of a node's loop for the CPU | 1.8 s | 2.7 s |
 | Fullest disk | 5.5 GiB | 6.7 GiB, which is 7.7 times a remaining machine's mean state |
 
-The zone was destroyed just after the first save, and the leader was killed within 3 s. The job resumed 4 s later. Its first save after that, beside the repairs, held it back until 67 s after the rollback.
+The zone was destroyed just after the first save, and the leader was killed within 3 s. The job resumed 4 s later. Its first save after that held it back until 67 s after the rollback.
+
+**Wrong guess.** We blamed the repairs that ran beside that save. But it took 37 s, and the next two took 36 and 34 with no repairs. The old leader had learnt that this job should pause for its saves, and the new one had not.
+It guessed from the size that a save costs 2 s, and began one in the middle of the replay. Nor did it ever learn better, since it counted the restore in the job's usual pace, and had no such pace at all between saves that ran back to back.
+
+A new leader now reads the time of the last save from the job's events, and guesses the cost from that. The usual pace leaves out the restore, and outlasts a save. Tests of the schedule show each.
+The replay would then end before the next save, which **projects** a stall of 45 to 50 s: 8 to notice and elect, about 15 to restore, and 25 to repeat 22 steps. It was not run again on 300 machines.
 
 A reference run of this size does not fit on one host. We ran it with kernels that keep only the word which each task stirs into the deep state, and build each partition's state again at the end.
 Those gave the plain reference run's digests on grids of 12x9 and 57x40.
