@@ -51,8 +51,9 @@ impl CostMeter {
 
     /// Takes a sample from the checkpoint that was just saved after `duration_ms`.
     pub fn sample(&mut self, duration_ms: u64) {
-        let quiet = if self.quiet.iterations > 0 { self.quiet } else { self.usual };
         let saving = self.saving;
+        self.restart();
+        let quiet = self.usual;
         if quiet.iterations > 0 && saving.iterations > 0 {
             let usual_ms = saving.iterations as f64 * quiet.ms as f64 / quiet.iterations as f64;
             let (limit_ms, seen_ms) = (duration_ms as f64, saving.ms.max(1) as f64);
@@ -62,13 +63,12 @@ impl CostMeter {
             let before_ms = self.cost_ms.unwrap_or(sample_ms);
             self.cost_ms = Some(before_ms + SMOOTHING * (sample_ms - before_ms));
         }
-        self.restart();
-        self.usual = quiet;
     }
 
     /// Drops the unfinished sample.
     pub fn restart(&mut self) {
-        *self = Self { cost_ms: self.cost_ms, ..Self::default() };
+        let usual = if self.quiet.iterations > 0 { self.quiet } else { self.usual };
+        *self = Self { cost_ms: self.cost_ms, usual, ..Self::default() };
     }
 }
 
@@ -87,6 +87,10 @@ mod tests {
         };
         run_for_20_s(&mut meter, 0, false);
         run_for_20_s(&mut meter, 4, false);
+        // After a rollback, saves may begin at once.
+        meter.restart();
+        meter.observe(39_000, Iteration(76), false);
+        meter.observe(40_000, Iteration(80), true);
         let costs_ms = [2, 1].map(|pace| {
             run_for_20_s(&mut meter, pace, true);
             meter.sample(20_000);

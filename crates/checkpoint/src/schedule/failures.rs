@@ -49,12 +49,13 @@ impl Failures {
 
     /// The least mean of the last one, two or three gaps, so that the second failure of a wave is
     /// enough to show it. The time since the latest failure replaces the oldest gap once it is the
-    /// longer, so the estimate rises again when failures stop.
+    /// longer, and the estimate is never below that time, so it rises again when failures stop.
     pub fn recent_gap_ms(&self, now_ms: u64) -> Option<u64> {
         let mean = |gaps: usize| {
             let closed_ms = self.recent[0] - self.recent[gaps];
             let open_ms = i128::from(now_ms) - self.recent[gaps - 1];
-            (closed_ms.max(open_ms) / gaps as i128).try_into().unwrap_or(u64::MAX)
+            let calm_ms = i128::from(now_ms) - self.recent[0];
+            (closed_ms.max(open_ms) / gaps as i128).max(calm_ms).try_into().unwrap_or(u64::MAX)
         };
         (1..self.recent.len()).map(mean).min()
     }

@@ -248,6 +248,18 @@ fn a_slow_restore_leaves_half_an_interval_of_work_for_the_first_save() {
 }
 
 #[test]
+fn a_job_with_slow_saves_pauses_for_them_again_two_minutes_after_a_wave() {
+    let mut schedule = Schedule::new(&spec(None, 60_000), 0, 0);
+    schedule.recall_save(41_000);
+    (1..=6).for_each(|count| schedule.on_rollback(25_000 * count));
+    let pauses = [200_000, 275_000].map(|now_ms| {
+        schedule.observe(now_ms, load(8, 2_400_000_000));
+        schedule.policy().reason.contains("paused for each save")
+    });
+    assert_eq!(pauses, [false, true]);
+}
+
+#[test]
 fn a_new_leader_goes_on_pausing_a_job_whose_saves_are_slow() {
     let mut schedule = Schedule::new(&spec(None, 60_000), 0, 45_000);
     schedule.recall_save(41_000);
