@@ -3,7 +3,7 @@
 
 Each machine goes with its disk, and with no notice. The stores need nine times the job's state.
 The first two failures show the job their rate, so the steady figures begin with the third.
-The first comes `--calm-s` after the first checkpoint is saved, and the later it comes, the more it undoes.
+The first comes `--calm-s` after the first checkpoint is saved. A later one undoes more.
 """
 
 import contextlib

@@ -140,3 +140,20 @@ On one host a save crosses no network, so its pace disturbs no halo. Eight machi
 
 1. With 2.4 GB on each, does a first save at full speed cost a calm job anything?
 2. What pace does that job keep while a machine is replaced every 20 to 30 s, and what limits its saves?
+
+These runs are **real**, on shared virtual machines: the ocean on automatic tiles, with 19 GiB in all, 4,800 steps and a cap of 60 s. Each ran once.
+
+**Calm.** Both builds paused for the first save, for 13.5 and 13.9 s, and so both wrote it at full speed. The new rules changed nothing there. Goodput was 0.70 before and **0.62** after.
+The slower run lost five points more to imbalance, from before its first save, and three more to its second save.
+
+**Under churn these machines gain no ground.** A machine sends about 550 MB/s, and the fullest must send 6.3 GB. So a save took 12 to 19 s in a pause, and 14 to 30 s beside the job. With 5 to 15 s for the restore, that does not fit between two failures.
+
+| Six failures, 21 to 28 s apart | Longest stall | Steps saved during the wave | Digest |
+|---|---|---|---|
+| The first three rules | 100 s | 2 | That of the calm runs |
+| All four, on slower machines | 137 s | 0 | None: we stopped it after 420 s |
+
+Only [snapshots in memory](#snapshots-in-a-neighbours-memory), which send half as much, or a faster network could change that.
+
+**The wave's end showed two more faults.** For 200 s after the last failure, the second job saved back to back at a third of its pace. It took a save to cost 5 s and not 14, since each rollback had made it forget its usual pace.
+And the time between failures grew by only a third of the calm since. It now remembers the pace, and that estimate is never below the time since the last failure. Those two have tests, but were not timed on machines.
