@@ -16,6 +16,7 @@ Automatic tiles had refused all subsets, and fusion and ghost zones relied on th
 
 The price is that such a tile takes memory, that its grid loses those two optimisations, and that the pieces with one number move together. None of that has been measured.
 Two cases would show the overlay, and are refused: a launch with fields of grids that leave out different tiles, and messages through a grid whose land is in the job.
+A third was overlooked at first: such a tile is exported as zeros, which a resume with a wider mask took for data. The job now lists those tiles in its exports, and that resume is refused.
 
 **How do cells reach their readers?** The first plan was the trial's: one launch packs messages, and another applies the weights. An export may be cut between them, so the mailbox would bind a resumed job to its tiles.
 [Meshes](meshes.md) needed halos by lists of indices anyway, and with those a call is one launch with no state.

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 import xarray
+from support import run
 
 import stencil
 from stencil import TASK, halo, out, write
@@ -96,3 +97,28 @@ def test_what_would_show_another_grids_tiles_is_refused():
         with pytest.raises(stencil.BadInput, match="partition 11, which an edit has removed"):
             job.grid(AIR.shape, (4, 4))
         assert job.partitions == [*range(11)]
+
+
+RESUMED = """import os, subprocess, sys, stencil
+def step(u):
+    u += 1
+with stencil.Job() as job:
+    u = job.grid((6,), (int(sys.argv[2]),), mask=[*map(int, sys.argv[1])]).field("u", 5.0)
+    job.grid((6,), (3,))
+    for _ in job.steps(3, stencil.State()):
+        job.launch(step, stencil.write(u))
+    job.wait()
+    if sys.argv[3:]:
+        line = "-m", "stencil", "export", job.name, "export", "--cluster", sys.argv[3]
+        subprocess.run([sys.executable, *line], check=True)
+    print("total", u.sum())
+"""
+
+
+def test_a_resume_cannot_open_land_that_was_exported_as_zeros(cluster, tmp_path):
+    (tmp_path / "shared.py").write_text(RESUMED)
+    line = "run", "shared.py", "--cluster", cluster.folder
+    run(*line, "--", "001111", 3, cluster.folder, cwd=tmp_path)
+    line = *line, "--resume-from", "export", "--"
+    assert "total 32" in run(*line, "001111", 6, cwd=tmp_path)[0]
+    assert "has sea in the cells [0:2]" in run(*line, "011111", 3, cwd=tmp_path, code=2)[1]

@@ -12,6 +12,7 @@ from typing import Any, Self
 import numpy as np
 
 from stencil import _native
+from stencil._driver import exported_land
 from stencil._driver.notebook import Described, Follower
 from stencil._io.axes import Axes
 from stencil._io.contents import Contents
@@ -98,10 +99,16 @@ class JobCore(Described):
                     f"this needs partition {min(removed)}, which an edit has removed from an "
                     "earlier grid; declare both before the edit"
                 )
+        shapes = [grid.shape for grid in self._grids]
+        if boxes := [*exported_land.boxes(self._native, shapes.count(new.shape), new.shape)]:
+            new._require_land(boxes)
         yield
         self._grids.append(new)
-        for grid in self._grids:
-            grid._foreign |= grid._left_out & (present if grid is new else added)
+        for at, grid in enumerate(self._grids):
+            if shared := grid._left_out & (present if grid is new else added):
+                serial, nth = f"{at} of {len(self._grids)}", shapes[:at].count(grid.shape)
+                exported_land.declare(self._native, serial, nth, grid._tiling, shared)
+            grid._foreign |= shared
             for handle in (grid._handle, vars(grid).get("_neighbours", grid._handle)):
                 grid._confine(handle)
 
@@ -178,6 +185,19 @@ class GridCore(TopologyCore):
     def _among(self, partitions: list[int]) -> list[int]:
         count = prod(self.tiles)
         return [it for it in partitions if it < count and it not in self._foreign]
+
+    def _require_land(self, boxes: list[tuple[slice, ...]]) -> None:
+        """Fails if it has sea in these cells, for which the job's export holds no data."""
+        land = np.zeros(self.shape, bool) if self._land is None else self._land.copy()
+        for tile in self._left_out:
+            land[self.index(tile)] = True
+        for box in (it for it in boxes if not land[it].all()):
+            cells = ", ".join(f"{it.start}:{it.stop}" for it in box)
+            raise BadInput(
+                f"this mask has sea in the cells [{cells}], which were a tile of land in the "
+                "exported job, and would begin as zeros; keep them as land, or begin a new job "
+                "with the fields that `stencil.open_checkpoint` gives"
+            )
 
     def _confine(self, handle: _native.Topology) -> _native.Topology:
         """Keeps launches to its own partitions. `handle` is a topology with its tiles."""
