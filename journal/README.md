@@ -117,6 +117,10 @@ An entry describes the code as it was then, so it may name files that have since
 - [forcing.md](forcing.md): tiles, not the driver, know which records of a forcing they hold.
 - [netcdf-output.md](netcdf-output.md): NetCDF files that show each record once, on top of the Zarr store.
 - [instruction-levels.md](instruction-levels.md): kernels are built for several instruction levels, with the same bits.
+- [operand-order.md](operand-order.md): minima, maxima and NaNs depend on neither the tiles nor the instruction level.
+- [coupling.md](coupling.md): grids overlay their partitions, and a regridder is one launch.
+- [meshes.md](meshes.md): halos by lists of indices, on the channels that grids use.
+- [python-overheads.md](python-overheads.md): a host's own import hook made every task rescan `builtins`; what blocks and first launches cost.
 
 ## Comparing in place of guessing
 
