@@ -184,6 +184,10 @@ These replace much of what the entries above say about capture, machines and fil
 - [on-separate-machines.md](on-separate-machines.md): the ring on 16 machines and the ocean on 300; a save at full speed queues a node's threads in `mmap`.
 - [after-the-engine.md](after-the-engine.md): 4f84e802 in turn with 2c8e4fa on one host; every run, and the jobs that got slower.
 - [after-tiles-and-vectors.md](after-tiles-and-vectors.md): flat tiles, wide vectors and fewer wake-ups, timed on one host.
+- [goodput-on-one-host.md](goodput-on-one-host.md): the main job's roofline on one host; its "waiting for halos" was a queue for cores.
+- [main-job-on-machines.md](main-job-on-machines.md): the headline, the full-size job, the ocean and the ring on separate machines.
+- [three-terabytes.md](three-terabytes.md): what is unknown about 3 TB on 1,200 workers, and what a run would cost.
+- [small-ocean.md](small-ocean.md): why the one-degree ocean is slower than MPI, and five rules for idle cores that did not clearly help.
 
 ## The code
 
