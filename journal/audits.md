@@ -54,6 +54,7 @@ Each met 100 random kills of ranks, workers, machines and leaders, pauses, and c
 | CoMD, 3,000 steps | 43, 32, 25 | 45 | 2 | 0 | Dates, timers and the compiler's name. All 301 lines of energies agree |
 
 The comparison ignores the numbers of the gyre's NetCDF folders, for which its ranks race. The files lay on one tmpfs.
+All three ran again at ca553fe6, after a change to how ranks wait. With 100 other faults each, and 60, 45 and 55 rollbacks, the comparisons came out the same.
 
 ## The twenty-second audit
 

@@ -30,7 +30,7 @@ RUNS = [
     "--shape shared --cores 2 --lasting writer_outlasts_its_job --models filed "
     "--storm wake_replaced_writer,pause_controller,restart_controller,pause_worker,"
     "pause_driver,drain",
-    "--shape four --cores 4 --lasting none --models fold uneven graph fused --cap 4 "
+    "--shape four --cores 4 --lasting none --models fold uneven graph fused --cap 2 "
     "--storm slow_capped_job,kill_worker,pause_worker,pause_controller,hang_disk,kill_driver",
     "--shape four --cores 2 --lasting none --models zoned zoned coupled "
     "--storm kill_worker,pause_worker,pause_machine,restart_node,cut_link,drain,zone_loses_power",
