@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::thread;
 
 use bytes::Bytes;
 use pyo3::buffer::PyBuffer;
@@ -52,9 +53,20 @@ pub fn sample_time_zone() -> u64 {
     Platform::sample_time_zone()
 }
 
+/// [`Platform::sample_maths`] of each name. Each takes about 2 ms, so a few threads share them.
 #[pyfunction]
-pub fn sample_maths(name: &str) -> u64 {
-    Platform::sample_maths(name)
+pub fn sample_maths(names: Vec<String>) -> Vec<u64> {
+    let sample = |part: &[String]| Vec::from_iter(part.iter().map(|it| Platform::sample_maths(it)));
+    let threads = thread::available_parallelism().map_or(1, |count| count.get().min(4));
+    let mut parts = names.chunks(names.len().div_ceil(threads).max(1));
+    let own = parts.next().unwrap_or_default();
+    thread::scope(|scope| {
+        let start = |part| (part, thread::Builder::new().spawn_scoped(scope, move || sample(part)));
+        let others = Vec::from_iter(parts.map(start)).into_iter().flat_map(|(part, started)| {
+            started.ok().and_then(|thread| thread.join().ok()).unwrap_or_else(|| sample(part))
+        });
+        sample(own).into_iter().chain(others).collect()
+    })
 }
 
 #[pyfunction]
