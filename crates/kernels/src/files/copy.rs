@@ -155,7 +155,7 @@ pub fn is_writable(path: &Path) -> bool {
 
 /// The refusal of a file that cannot be replaced by a copy, for the reason `why`.
 pub fn unfenceable(path: &Path, why: &str) -> io::Error {
-    super::fence::refusal(format!(
+    super::refusal::refusal(format!(
         "it changes `{}` in place, but that file {why}, so a rollback cannot take it from a lost \
          worker that still has it open; use a copy of the file, in a folder that you can write",
         path.display()

@@ -25,6 +25,7 @@ use stencil_model::files::Lineage;
 use stencil_paths::Gate;
 use stencil_paths::stores::{entries, if_there};
 
+use super::refusal::refusal;
 use super::stores;
 
 /// A replay that has waited so long for a lost task's static program is refused.
@@ -176,16 +177,6 @@ fn await_release(lock: &Path) -> io::Result<()> {
             }
         }
     }
-}
-
-/// An error whose text is the whole reason for which a task is refused, with the remedy.
-pub fn refusal(why: String) -> io::Error {
-    io::Error::new(io::ErrorKind::ResourceBusy, why)
-}
-
-/// That text, if `error` is such a one.
-pub fn as_refusal(error: &io::Error) -> Option<String> {
-    error.get_ref().filter(|_| error.kind() == io::ErrorKind::ResourceBusy).map(|it| it.to_string())
 }
 
 impl Drop for Fence {

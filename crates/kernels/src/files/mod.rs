@@ -15,6 +15,7 @@ mod monitor;
 mod observed;
 mod overlay;
 mod programs;
+mod refusal;
 mod repeat;
 mod request;
 mod stores;

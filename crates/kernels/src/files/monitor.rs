@@ -11,11 +11,12 @@ use stencil_model::files::Lineage;
 use stencil_model::{KernelError, Schema};
 use stencil_paths::{Access, Answer, Call, Notice};
 
-use super::fence::{AttemptCheck, as_refusal};
+use super::fence::AttemptCheck;
 use super::kept::KeptFiles;
 use super::ledger::{Context, JobFiles, Ledger, Noted};
 use super::overlay::{Originals, Overlay};
 use super::programs::Programs;
+use super::refusal::as_refusal;
 use super::repeat::Repeat;
 use super::request::FileRequest;
 
