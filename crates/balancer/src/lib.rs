@@ -26,6 +26,10 @@ mod stall;
 mod trial;
 mod window;
 
+fn on(name: &str) -> bool {
+    std::env::var("G").is_ok_and(|it| it.split(',').any(|it| it == name))
+}
+
 pub use plan::Planner;
 pub use policy::{Advice, Balancer};
 pub use situation::Situation;

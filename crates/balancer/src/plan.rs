@@ -134,7 +134,7 @@ impl Planner {
         let afresh = afresh.flatten().map(|draft| plan(Kind::Afresh, draft)).filter(is_rival);
 
         let may_change_style =
-            self.may_change_style && !self.is_sudden && relief.is_none() && afresh.is_none();
+            !crate::on("compact") && self.may_change_style && !self.is_sudden && relief.is_none() && afresh.is_none();
         let restyled = match (may_change_style, self.is_scattered, self.should_scatter(model)) {
             (true, true, false) => self.by_cost(model).map(|draft| plan(Kind::Gather, draft)),
             (true, false, true) => self.scattered(model).map(|draft| plan(Kind::Scatter, draft)),
@@ -158,7 +158,7 @@ impl Planner {
     /// are expected to change.
     fn scattered<'a>(&self, model: &'a Model) -> Option<Draft<'a>> {
         let moves = lay_out(&self.structure, &self.sample.ranks, true).moves;
-        Some(self.draft(model, &moves)).filter(Draft::fits)
+        Some(self.draft(model, &moves)).map(|it| if crate::on("fit") { it.refined() } else { it }).filter(Draft::fits)
     }
 
     /// Compact regions by measured cost and speed, if they fit in memory.

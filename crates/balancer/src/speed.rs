@@ -41,7 +41,7 @@ pub(crate) fn slowness(tiles: &[Tile], ranks: usize) -> Vec<f64> {
     let (misfit, slowness) = if smooth.0 < 1.5 * rough.0 { smooth } else { rough };
     // An estimate that is smaller than its error is ignored.
     let error = ERROR_MIN.max(ERROR_PER_MISFIT * misfit);
-    slowness.into_iter().map(|it| if it.abs() > error { it.exp() } else { 1.0 }).collect()
+    slowness.into_iter().map(|it| if it.abs() > error && !crate::on("alike") { it.exp() } else { 1.0 }).collect()
 }
 
 /// Given each rank's slowness or time, of which there must be one, the value beyond which it is a straggler.
