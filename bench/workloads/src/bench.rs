@@ -100,13 +100,14 @@ impl<W: Workload> Bench<W> {
         if std::env::var("G").is_ok() {
             for e in &events {
                 let text = format!("{:?}", e.kind);
+                if text.starts_with("Commit") { continue; }
                 let text: String = text.split(' ').enumerate().filter(|(i, w)| *i == 0 || w.contains(|c: char| c.is_ascii_digit()) || w.contains("scatter")).take(if text.contains("balanc") { 8 } else { 1 }).map(|it| format!("{} ", it.1)).collect();
                 eprint!("@{} i{} {}", e.time_ms - events[0].time_ms, e.iteration.0, text.replace("Checkpoint", ""));
             }
             let (mut last, mut line) = ((submitted, 0), String::new());
             for &(t, i) in &run.timeline.commits {
                 let lost = (t - last.0).as_secs_f64() * 1e3 - 20.1 * (i - last.1) as f64;
-                if last.1 == 0 || i - last.1 >= 32 || lost > 45.0 || i == self.steps {
+                if last.1 == 0 || i - last.1 >= 100 || (lost > 45.0 && i < 70) || i == self.steps {
                     line += &format!(" {i}:{lost:.0}");
                     last = (t, i);
                 }

@@ -27,7 +27,8 @@ mod trial;
 mod window;
 
 fn on(name: &str) -> bool {
-    std::env::var("G").is_ok_and(|it| it.split(',').any(|it| it == name))
+    static G: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("G").unwrap_or_default());
+    G.contains(name)
 }
 
 pub use plan::Planner;

@@ -18,6 +18,8 @@ const HALO_BYTES_PER_MS: f64 = 500e3;
 const BYTES_PER_ROUND_TRIP: f64 = 384.0 * 1024.0;
 /// A partition is *long* if it takes this share of the ideal time, so that two cannot share a core.
 const LONG: f64 = 0.6;
+/// Long partitions may hold this share of a rank's cores before they and the short ones delay each other.
+const LONG_CORES_SHARE: f64 = 0.75;
 /// A slow rank keeps partitions that take up to this many times as long as the other ranks need,
 /// because a rank that is emptied can no longer be measured.
 const LONGEST_MAX: f64 = 1.1;
@@ -166,9 +168,14 @@ impl Model {
         let long_ms = if count > 0.0 { squares / sum_ms } else { 0.0 };
         // If long tiles outnumber the cores, then the last ones run while other cores are idle.
         let crowded_ms = if count > cores { sum_ms + (cores - 1.0) * long_ms / 2.0 } else { 0.0 };
+        // If they nearly fill the cores, a short task often takes one that a long tile is about to need.
+        // The long tile cannot make up for that wait (`journal/goodput-on-one-host.md`).
+        let excess = (count.min(cores) - LONG_CORES_SHARE * cores).max(0.0);
+        let idle_ms = (excess * long_ms / 2.0).min(load.core_ms - sum_ms) * f64::from(crate::on("spread"));
+        let busy_ms = (load.core_ms + idle_ms).max(crowded_ms);
         // A tile's tasks run one after another. The count makes each departure an improvement.
         let serial_ms = long_ms / LONGEST_MAX * (1.0 + count / 1e3);
-        (load.core_ms.max(crowded_ms) / cores).max(serial_ms).max(load.cut_links * self.wire_ms)
+        (busy_ms / cores).max(serial_ms).max(load.cut_links * self.wire_ms)
     }
 
     /// The time that the busiest machine's network takes for an iteration's halos, if each tile is on

@@ -84,7 +84,7 @@ impl<'a> Draft<'a> {
     fn target_ms(&self) -> f64 {
         let work_ms = self.ranks().map(|rank| self.model.work_ms(rank, &self.loads[rank]));
         let even_ms = work_ms.sum::<f64>() / self.model.total_power();
-        even_ms.max(self.model.ideal_ms) * (1.0 + TOLERANCE)
+        even_ms.max(self.model.ideal_ms) * (1.0 + if crate::on("fine") { 0.005 } else { TOLERANCE })
     }
 
     fn ranks(&self) -> std::ops::Range<usize> {
@@ -121,7 +121,7 @@ impl<'a> Draft<'a> {
     fn relieve(&mut self, from: usize, target_ms: f64, may_swap: bool) -> bool {
         let receivers = self.receivers(from, target_ms);
         // A receiver goes above the target only if no other has room.
-        [target_ms, self.time_ms(from) * (1.0 - TOLERANCE)].into_iter().any(|limit_ms| {
+        [target_ms, self.time_ms(from) * (1.0 - if crate::on("fine") { 0.005 } else { TOLERANCE })].into_iter().any(|limit_ms| {
             let Some(&to) = receivers.iter().find(|&&to| self.give(from, to, limit_ms)) else {
                 return may_swap && receivers.iter().any(|&to| self.swap(from, to, limit_ms));
             };
