@@ -62,6 +62,7 @@ pub(crate) struct Model {
 /// Sums over the partitions of one rank.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Load {
+    tiles: f64,
     core_ms: f64,
     cut_links: f64,
     bytes: f64,
@@ -150,6 +151,7 @@ impl Model {
         // more is set aside for it than it uses.
         let urgency = (time_ms.min(self.ideal_ms) + self.latency_ms) / self.ideal_ms;
         load.core_ms += sign * (time_ms * urgency.clamp(1.0, 1.5) + cut_links * self.link_ms);
+        load.tiles += sign;
         load.cut_links += sign * cut_links;
         load.bytes += sign * self.tiles[tile].bytes.max(self.declared_bytes);
         if time_ms > LONG * self.ideal_ms {
@@ -171,7 +173,7 @@ impl Model {
         // If they nearly fill the cores, a short task often takes one that a long tile is about to need.
         // The long tile cannot make up for that wait (`journal/goodput-on-one-host.md`).
         let excess = (count.min(cores) - LONG_CORES_SHARE * cores).max(0.0);
-        let idle_ms = (excess * long_ms / 2.0).min(load.core_ms - sum_ms) * f64::from(crate::on("spread"));
+        let idle_ms = if load.tiles > cores { excess * long_ms * crate::number("spread", 0.0) } else { 0.0 };
         let busy_ms = (load.core_ms + idle_ms).max(crowded_ms);
         // A tile's tasks run one after another. The count makes each departure an improvement.
         let serial_ms = long_ms / LONGEST_MAX * (1.0 + count / 1e3);
