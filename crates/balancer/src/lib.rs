@@ -8,13 +8,15 @@
 //! 2. `policy` asks what each partition costs, once an imbalance has lasted long enough.
 //! 3. `plan` turns the answers into plans, away from the leader's thread. For that,
 //!    `speed` separates slow machines from costly partitions, `model` predicts each rank's time, and
-//!    `refine` hands groups of partitions from the busiest ranks to those with room.
+//!    `refine` hands groups of partitions from the busiest ranks to those with room. Where
+//!    partitions are few and long, `dataflow` simulates several such placements to choose one.
 //! 4. `policy` makes the best patch if it saves more time than `stall` expects it to take, and
 //!    `trial` undoes it if the job has become slower.
 //!
 //! `journal/refining-balancer.md`, `journal/placing-by-measurement.md` and
 //! `journal/placing-by-cost.md` have the measurements behind the design and its constants.
 
+mod dataflow;
 mod model;
 mod plan;
 mod policy;

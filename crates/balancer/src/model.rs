@@ -51,7 +51,7 @@ pub(crate) struct Model {
     /// The least time that any placement allows, if links cost nothing.
     pub ideal_ms: f64,
     /// The time that a partition waits for remote halos in an iteration.
-    latency_ms: f64,
+    pub latency_ms: f64,
     /// The time that a cut link takes in an iteration at each end: of a core, and of the network.
     link_ms: f64,
     wire_ms: f64,
@@ -154,9 +154,21 @@ impl Model {
         load.tiles += sign;
         load.cut_links += sign * cut_links;
         load.bytes += sign * self.tiles[tile].bytes.max(self.declared_bytes);
-        if time_ms > LONG * self.ideal_ms {
+        if self.is_long(time_ms) {
             (0..).zip(&mut load.long).for_each(|(power, sum)| *sum += sign * time_ms.powi(power));
         }
+    }
+
+    /// Whether a tile that takes this time is [long](LONG).
+    pub fn is_long(&self, time_ms: f64) -> bool {
+        time_ms > LONG * self.ideal_ms
+    }
+
+    /// The core time of one tile, halos included, if each is on the rank that `owners` gives.
+    pub fn tile_ms(&self, tile: usize, owners: &[usize]) -> f64 {
+        let (rank, tile) = (owners[tile], &self.tiles[tile]);
+        let cut_links = tile.links.iter().filter(|&&other| owners[other] != rank).count();
+        self.cost_ms(tile) * self.slowness[rank] + cut_links as f64 * self.link_ms
     }
 
     /// The time that `load` would take on one core of typical speed, halos included.
@@ -164,16 +176,16 @@ impl Model {
         load.core_ms / self.slowness[rank]
     }
 
-    /// A rank's time for an iteration, which the scarcest of its resources decides.
-    pub fn time_ms(&self, rank: usize, load: &Load) -> f64 {
+    /// A rank's time for an iteration, which the scarcest of its resources decides. Each long tile
+    /// beyond [`LONG_CORES_SHARE`] is taken to leave cores idle for `caution` times its own time.
+    pub fn time_ms(&self, rank: usize, load: &Load, caution: f64) -> f64 {
         let (cores, [count, sum_ms, squares]) = (self.cores(rank), load.long);
         let long_ms = if count > 0.0 { squares / sum_ms } else { 0.0 };
         // If long tiles outnumber the cores, then the last ones run while other cores are idle.
         let crowded_ms = if count > cores { sum_ms + (cores - 1.0) * long_ms / 2.0 } else { 0.0 };
-        // If they nearly fill the cores, a short task often takes one that a long tile is about to need.
-        // The long tile cannot make up for that wait (`journal/goodput-on-one-host.md`).
+        // If they nearly fill the cores, a short task may take one that a long tile is about to need.
         let excess = (count.min(cores) - LONG_CORES_SHARE * cores).max(0.0);
-        let idle_ms = if load.tiles > cores { excess * long_ms * crate::number("spread", 0.0) } else { 0.0 };
+        let idle_ms = if load.tiles > cores { excess * long_ms * caution } else { 0.0 };
         let busy_ms = (load.core_ms + idle_ms).max(crowded_ms);
         // A tile's tasks run one after another. The count makes each departure an improvement.
         let serial_ms = long_ms / LONGEST_MAX * (1.0 + count / 1e3);

@@ -3,11 +3,23 @@
 //!
 //! This moves little more than the excess itself. No partition moves twice, which bounds the work.
 
+use crate::dataflow;
 use crate::model::{Load, Model};
 use crate::shares::Shares;
 
-/// A rank may stay above the ideal time by this share.
-const TOLERANCE: f64 = 0.015;
+/// The first suits most jobs. The others move more, and are tried for a small job with long tiles.
+const AIMS: [Aim; 6] = [
+    Aim { tolerance: 0.015, caution: 0.0 },
+    Aim { tolerance: 0.015, caution: 0.5 },
+    Aim { tolerance: 0.015, caution: 2.0 },
+    Aim { tolerance: 0.005, caution: 0.0 },
+    Aim { tolerance: 0.005, caution: 0.5 },
+    Aim { tolerance: 0.005, caution: 2.0 },
+];
+/// A later aim must save this share of the simulated time, to be preferred to an earlier one.
+const SIMULATED_GAIN_MIN: f64 = 0.007;
+/// A job is simulated only if it has at most this many tiles and links, which take about 0.1 s.
+const SIMULATED_SIZE_MAX: usize = 2500;
 /// Besides its neighbours, the busiest rank may give to this many of the ranks with most room.
 const DISTANT_RECEIVERS: usize = 4;
 /// Room on a neighbour counts this many times, since giving to one cuts fewer links.
@@ -18,10 +30,20 @@ const SWAP_CANDIDATES: usize = 48;
 /// about a second. Later ones come from a shortlist, or the work would be quadratic in a share.
 const SCORINGS_MAX: usize = 1 << 23;
 
+/// What refining strives for.
+#[derive(Clone, Copy)]
+struct Aim {
+    /// A rank may stay above the ideal time by this share.
+    tolerance: f64,
+    /// How much it avoids filling a rank's cores with long tiles. See [`Model::time_ms`].
+    caution: f64,
+}
+
 /// A placement in the making.
 #[derive(Clone)]
 pub(crate) struct Draft<'a> {
     model: &'a Model,
+    aim: Aim,
     shares: Shares,
     loads: Vec<Load>,
     /// Each rank's time for its load.
@@ -33,6 +55,10 @@ pub(crate) struct Draft<'a> {
 impl<'a> Draft<'a> {
     /// The placement in which each tile is on the rank that `owners` gives.
     pub fn new(model: &'a Model, owners: impl Iterator<Item = usize>) -> Self {
+        Self::with_aim(model, owners, AIMS[0])
+    }
+
+    fn with_aim(model: &'a Model, owners: impl Iterator<Item = usize>, aim: Aim) -> Self {
         let (owners, mut loads) =
             (Vec::from_iter(owners), vec![Load::default(); model.ranks.len()]);
         for (tile, &rank) in owners.iter().enumerate() {
@@ -42,9 +68,10 @@ impl<'a> Draft<'a> {
             let cut_links = model.tiles[tile].links.iter().map(cut).sum();
             model.add(&mut loads[rank], rank, tile, cut_links, 1.0);
         }
-        let times_ms = loads.iter().enumerate().map(|(rank, it)| model.time_ms(rank, it)).collect();
+        let time_ms = |(rank, load)| model.time_ms(rank, load, aim.caution);
+        let times_ms = loads.iter().enumerate().map(time_ms).collect();
         let shares = Shares::new(model, owners);
-        Self { model, shares, loads, times_ms, scorings_left: SCORINGS_MAX }
+        Self { model, aim, shares, loads, times_ms, scorings_left: SCORINGS_MAX }
     }
 
     /// The rank of each tile.
@@ -62,8 +89,31 @@ impl<'a> Draft<'a> {
         self.ranks().all(|rank| self.model.fits(rank, &self.loads[rank]))
     }
 
+    /// Evens out the ranks. If the job is small and has long tiles, it does that with each of [`AIMS`],
+    /// and keeps the placement that is quickest in a simulation.
+    pub fn refined(self) -> Self {
+        let (model, start) = (self.model, self.owners().to_vec());
+        let size: usize = model.tiles.iter().map(|tile| 1 + tile.links.len()).sum();
+        let has_long = model.tiles.iter().any(|tile| model.is_long(model.cost_ms(tile)));
+        let mut best = self.evened();
+        if size > SIMULATED_SIZE_MAX || !has_long || !crate::on("sim") {
+            return best;
+        }
+        let time_ms = |it: &Self| dataflow::iteration_ms(model, it.owners()).max(it.peak_ms());
+        let mut best_ms = time_ms(&best);
+        for &aim in &AIMS[1..] {
+            let evened = Self::with_aim(model, start.iter().copied(), aim).evened();
+            let rival = Self::new(model, evened.owners().iter().copied());
+            let rival_ms = time_ms(&rival);
+            if rival_ms < best_ms * (1.0 - SIMULATED_GAIN_MIN) {
+                (best, best_ms) = (rival, rival_ms);
+            }
+        }
+        best
+    }
+
     /// Relieves the busiest rank for as long as that is possible.
-    pub fn refined(mut self) -> Self {
+    fn evened(mut self) -> Self {
         let target_ms = self.target_ms();
         while let Some(from) = Some(self.busiest()).filter(|&it| self.time_ms(it) > target_ms)
             && self.relieve(from, target_ms, true)
@@ -84,7 +134,7 @@ impl<'a> Draft<'a> {
     fn target_ms(&self) -> f64 {
         let work_ms = self.ranks().map(|rank| self.model.work_ms(rank, &self.loads[rank]));
         let even_ms = work_ms.sum::<f64>() / self.model.total_power();
-        even_ms.max(self.model.ideal_ms) * (1.0 + if crate::on("fine") { 0.005 } else { TOLERANCE })
+        even_ms.max(self.model.ideal_ms) * (1.0 + self.aim.tolerance)
     }
 
     fn ranks(&self) -> std::ops::Range<usize> {
@@ -93,6 +143,10 @@ impl<'a> Draft<'a> {
 
     fn time_ms(&self, rank: usize) -> f64 {
         self.times_ms[rank]
+    }
+
+    fn time_for(&self, rank: usize, load: &Load) -> f64 {
+        self.model.time_ms(rank, load, self.aim.caution)
     }
 
     fn busiest(&self) -> usize {
@@ -113,7 +167,7 @@ impl<'a> Draft<'a> {
     /// Whether `rank` would be within `limit_ms` and within its memory after these changes.
     fn has_room(&self, rank: usize, changes: &[(usize, f64)], limit_ms: f64) -> bool {
         let load = self.changed(rank, changes);
-        self.model.time_ms(rank, &load) <= limit_ms && self.model.fits(rank, &load)
+        self.time_for(rank, &load) <= limit_ms && self.model.fits(rank, &load)
     }
 
     /// Moves a group of tiles away from the rank `from`, or else swaps one if it `may_swap`.
@@ -121,7 +175,7 @@ impl<'a> Draft<'a> {
     fn relieve(&mut self, from: usize, target_ms: f64, may_swap: bool) -> bool {
         let receivers = self.receivers(from, target_ms);
         // A receiver goes above the target only if no other has room.
-        [target_ms, self.time_ms(from) * (1.0 - if crate::on("fine") { 0.005 } else { TOLERANCE })].into_iter().any(|limit_ms| {
+        [target_ms, self.time_ms(from) * (1.0 - self.aim.tolerance)].into_iter().any(|limit_ms| {
             let Some(&to) = receivers.iter().find(|&&to| self.give(from, to, limit_ms)) else {
                 return may_swap && receivers.iter().any(|&to| self.swap(from, to, limit_ms));
             };
@@ -158,7 +212,7 @@ impl<'a> Draft<'a> {
         let (tiles, time_ms) = (self.shares.staying(from), self.time_ms(from));
         self.scorings_left = self.scorings_left.saturating_sub(tiles.len());
         let shortlist = (self.scorings_left == 0).then(|| self.shares.shortlist(from, to));
-        let after_ms = |tile| self.model.time_ms(from, &self.changed(from, &[(tile, -1.0)]));
+        let after_ms = |tile| self.time_for(from, &self.changed(from, &[(tile, -1.0)]));
         let relief = |tile| 1.0 - after_ms(tile) / time_ms;
         let helps = |&it: &usize| relief(it) > 0.0 && self.has_room(to, &[(it, 1.0)], limit_ms);
         let merit = |&tile: &usize| self.shares.pull(tile, to) + relief(tile) * tiles.len() as f64;
@@ -185,7 +239,7 @@ impl<'a> Draft<'a> {
         self.loads[from] = self.changed(from, &[(tile, -1.0)]);
         self.loads[to] = self.changed(to, &[(tile, 1.0)]);
         for rank in [from, to] {
-            self.times_ms[rank] = self.model.time_ms(rank, &self.loads[rank]);
+            self.times_ms[rank] = self.time_for(rank, &self.loads[rank]);
         }
         self.shares.shift(tile, to);
     }
