@@ -1,13 +1,15 @@
 """Runs a command, and changes how its threads are scheduled, as the variable G says."""
 import glob, os, subprocess, sys, time
 g, child = os.environ["G"], subprocess.Popen(sys.argv[1:])
-time.sleep(3)
+if not any(w in g for w in ("batch", "idle", "pin", "aside")):
+    sys.exit(child.wait())
+time.sleep(2)
 def threads(pid):
+    for c in subprocess.run(["ps", "-o", "pid=", "--ppid", str(pid)], capture_output=True, text=True).stdout.split():
+        yield from threads(c)
     for t in glob.glob(f"/proc/{pid}/task/*"):
         try:
             yield int(os.path.basename(t)), open(t + "/comm").read().strip()
-            for c in open(t + "/children").read().split():
-                yield from threads(c)
         except OSError:
             pass
 every, cpus = list(threads(child.pid)), sorted(os.sched_getaffinity(0))
