@@ -39,7 +39,7 @@ pub(crate) fn iteration_ms(model: &Model, owners: &[usize]) -> f64 {
             if inputs[step as usize][tile] > tiles[tile].links.len() {
                 // As on a worker, a long tile goes before short ones that are a step behind it.
                 let is_short = !model.is_long(tasks_ms[tile]);
-                ready[rank].push(Reverse((step + u32::from(is_short), is_short, tile, step)));
+                ready[rank].push(Reverse((step + u32::from(is_short && crate::on("lead")), is_short, tile, step)));
             }
         };
         if event == Event::Input {

@@ -40,7 +40,7 @@ pub(crate) fn slowness(tiles: &[Tile], ranks: usize) -> Vec<f64> {
     let (smooth, rough) = (fit(tiles, ranks, &slopes), fit(tiles, ranks, &vec![0.0; slopes.len()]));
     let (misfit, slowness) = if smooth.0 < 1.5 * rough.0 { smooth } else { rough };
     // An estimate that is smaller than its error is ignored.
-    let error = ERROR_MIN.max(ERROR_PER_MISFIT * misfit * (crate::number("err", 0.0) * ranks as f64 / tiles.len() as f64).max(1.0));
+    let error = ERROR_MIN.max(ERROR_PER_MISFIT * misfit * (crate::number("err", 0.0) * ranks as f64 / tiles.len() as f64).clamp(1.0, 2.0));
     slowness.into_iter().map(|it| if it.abs() > error && !crate::on("alike") { it.exp() } else { 1.0 }).collect()
 }
 
