@@ -97,23 +97,6 @@ impl<W: Workload> Bench<W> {
             let began = SystemTime::UNIX_EPOCH + Duration::from_millis(first.time_ms);
             run.wall = run.wall.max(ended.duration_since(began).unwrap_or_default());
         }
-        if std::env::var("G").is_ok() {
-            for e in &events {
-                let text = format!("{:?}", e.kind);
-                if text.starts_with("Commit") { continue; }
-                let text: String = text.split(' ').enumerate().filter(|(i, w)| *i == 0 || w.contains(|c: char| c.is_ascii_digit()) || w.contains("scatter")).take(if text.contains("balanc") { 8 } else { 1 }).map(|it| format!("{} ", it.1)).collect();
-                eprint!("@{} i{} {}", e.time_ms - events[0].time_ms, e.iteration.0, text.replace("Checkpoint", ""));
-            }
-            let (mut last, mut line) = ((submitted, 0), String::new());
-            for &(t, i) in &run.timeline.commits {
-                let lost = (t - last.0).as_secs_f64() * 1e3 - 20.1 * (i - last.1) as f64;
-                if last.1 == 0 || i - last.1 >= 100 || (lost > 45.0 && i < 70) || i == self.steps {
-                    line += &format!(" {i}:{lost:.0}");
-                    last = (t, i);
-                }
-            }
-            eprintln!("\nlost{line} end:{}", (submitted + run.wall - last.0).as_millis());
-        }
         let took_over = EventKind::LeaderChanged { term: run.done.traffic.term };
         if has_failed_over {
             let event = events.iter().find(|event| event.kind == took_over);

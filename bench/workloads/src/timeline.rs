@@ -8,7 +8,7 @@ use stencil_client::{Monitor, Progress};
 #[derive(Debug, Default)]
 pub struct Timeline {
     /// Each rise in the count of committed iterations.
-    pub commits: Vec<(Instant, u64)>,
+    commits: Vec<(Instant, u64)>,
     /// The most cores that the job held.
     pub cores: u32,
 }

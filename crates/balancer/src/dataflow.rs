@@ -33,13 +33,14 @@ pub(crate) fn iteration_ms(model: &Model, owners: &[usize]) -> f64 {
         events.push(Reverse((0, Event::Input, index, 0)));
     }
     while let Some(Reverse((now_ns, event, tile, step))) = events.pop() {
-        let (rank, after) = (owners[tile], |ms: f64| u64::saturating_add(now_ns, (ms * 1e6) as u64));
+        let (rank, after) =
+            (owners[tile], |ms: f64| u64::saturating_add(now_ns, (ms * 1e6) as u64));
         let mut arrive = |tile: usize, step: u32| {
             inputs[step as usize][tile] += 1;
             if inputs[step as usize][tile] > tiles[tile].links.len() {
-                // As on a worker, a long tile goes before short ones that are a step behind it.
+                // As on a worker, the oldest task goes first, and then a long tile's.
                 let is_short = !model.is_long(tasks_ms[tile]);
-                ready[rank].push(Reverse((step + u32::from(is_short && crate::on("lead")), is_short, tile, step)));
+                ready[rank].push(Reverse((step, is_short, tile)));
             }
         };
         if event == Event::Input {
@@ -55,7 +56,7 @@ pub(crate) fn iteration_ms(model: &Model, owners: &[usize]) -> f64 {
             }
         }
         while idle_cores[rank] > 0
-            && let Some(Reverse((.., tile, step))) = ready[rank].pop()
+            && let Some(Reverse((step, _, tile))) = ready[rank].pop()
         {
             idle_cores[rank] -= 1;
             let chance = (f64::from(step + 1) * (tile as f64 + 0.5).sqrt()).fract();

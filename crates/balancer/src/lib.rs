@@ -28,16 +28,6 @@ mod stall;
 mod trial;
 mod window;
 
-fn on(name: &str) -> bool {
-    static G: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("G").unwrap_or_default());
-    G.contains(name)
-}
-
-fn number(name: &str, default: f64) -> f64 {
-    static G: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("G").unwrap_or_default());
-    G.split(',').find_map(|it| it.strip_prefix(name)?.parse().ok()).unwrap_or(default)
-}
-
 pub use plan::Planner;
 pub use policy::{Advice, Balancer};
 pub use situation::Situation;

@@ -121,7 +121,9 @@ impl Planner {
         let plan = |kind, draft: Draft| self.plan(model, before_ms, kind, &draft);
         let stragglers = model.stragglers(self.is_sudden.then_some(&self.sample.window));
         let relief = (!stragglers.is_empty()).then(|| present.clone().relieved(&stragglers));
-        let refined = plan(Kind::Refine, present.refined());
+        // A scattered job's costs are expected to change, so a close fit to them would not last.
+        let refined = if self.is_scattered { present.refined() } else { present.fitted() };
+        let refined = plan(Kind::Refine, refined);
         let is_rival = |plan: &Plan| {
             before_ms - plan.after_ms > plan.kind.gain_needed() * (before_ms - refined.after_ms)
         };
@@ -134,7 +136,7 @@ impl Planner {
         let afresh = afresh.flatten().map(|draft| plan(Kind::Afresh, draft)).filter(is_rival);
 
         let may_change_style =
-            !crate::on("compact") && self.may_change_style && !self.is_sudden && relief.is_none() && afresh.is_none();
+            self.may_change_style && !self.is_sudden && relief.is_none() && afresh.is_none();
         let restyled = match (may_change_style, self.is_scattered, self.should_scatter(model)) {
             (true, true, false) => self.by_cost(model).map(|draft| plan(Kind::Gather, draft)),
             (true, false, true) => self.scattered(model).map(|draft| plan(Kind::Scatter, draft)),
@@ -158,7 +160,7 @@ impl Planner {
     /// are expected to change.
     fn scattered<'a>(&self, model: &'a Model) -> Option<Draft<'a>> {
         let moves = lay_out(&self.structure, &self.sample.ranks, true).moves;
-        Some(self.draft(model, &moves)).map(|it| if crate::on("fit") { it.refined() } else { it }).filter(Draft::fits)
+        Some(self.draft(model, &moves)).filter(Draft::fits)
     }
 
     /// Compact regions by measured cost and speed, if they fit in memory.

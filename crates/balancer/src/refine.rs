@@ -18,7 +18,7 @@ const AIMS: [Aim; 6] = [
 ];
 /// A later aim must save this share of the simulated time, to be preferred to an earlier one.
 const SIMULATED_GAIN_MIN: f64 = 0.007;
-/// A job is simulated only if it has at most this many tiles and links, which take about 0.1 s.
+/// A job is simulated only if it has at most this many tiles and links.
 const SIMULATED_SIZE_MAX: usize = 2500;
 /// Besides its neighbours, the busiest rank may give to this many of the ranks with most room.
 const DISTANT_RECEIVERS: usize = 4;
@@ -89,21 +89,21 @@ impl<'a> Draft<'a> {
         self.ranks().all(|rank| self.model.fits(rank, &self.loads[rank]))
     }
 
-    /// Evens out the ranks. If the job is small and has long tiles, it does that with each of [`AIMS`],
+    /// Like [`Self::refined`]. But if the job is small and has long tiles, it tries each of [`AIMS`],
     /// and keeps the placement that is quickest in a simulation.
-    pub fn refined(self) -> Self {
+    pub fn fitted(self) -> Self {
         let (model, start) = (self.model, self.owners().to_vec());
         let size: usize = model.tiles.iter().map(|tile| 1 + tile.links.len()).sum();
         let has_long = model.tiles.iter().any(|tile| model.is_long(model.cost_ms(tile)));
-        let mut best = self.evened();
-        if size > SIMULATED_SIZE_MAX || !has_long || !crate::on("sim") {
+        let mut best = self.refined();
+        if size > SIMULATED_SIZE_MAX || !has_long {
             return best;
         }
         let time_ms = |it: &Self| dataflow::iteration_ms(model, it.owners()).max(it.peak_ms());
         let mut best_ms = time_ms(&best);
         for &aim in &AIMS[1..] {
-            let evened = Self::with_aim(model, start.iter().copied(), aim).evened();
-            let rival = Self::new(model, evened.owners().iter().copied());
+            let refined = Self::with_aim(model, start.iter().copied(), aim).refined();
+            let rival = Self::new(model, refined.owners().iter().copied());
             let rival_ms = time_ms(&rival);
             if rival_ms < best_ms * (1.0 - SIMULATED_GAIN_MIN) {
                 (best, best_ms) = (rival, rival_ms);
@@ -113,7 +113,7 @@ impl<'a> Draft<'a> {
     }
 
     /// Relieves the busiest rank for as long as that is possible.
-    fn evened(mut self) -> Self {
+    pub fn refined(mut self) -> Self {
         let target_ms = self.target_ms();
         while let Some(from) = Some(self.busiest()).filter(|&it| self.time_ms(it) > target_ms)
             && self.relieve(from, target_ms, true)

@@ -14,6 +14,10 @@ const PRIOR_WEIGHT: f64 = 0.2;
 /// An estimate errs by at least this much, and by this share of the typical misfit of one link.
 const ERROR_MIN: f64 = 0.08;
 const ERROR_PER_MISFIT: f64 = 0.4;
+/// The second is for ranks of this many tiles. It grows as they have fewer, by up to this factor, since
+/// a small share has few links and may be all of one costly region.
+const ERROR_TILES: f64 = 20.0;
+const ERROR_GROWTH_MAX: f64 = 2.0;
 const SOLVER_SWEEPS: usize = 40;
 /// A rank is a *straggler* if it is this many times as slow as the median rank.
 const STRAGGLER_SLOWNESS: f64 = 2.0;
@@ -40,8 +44,9 @@ pub(crate) fn slowness(tiles: &[Tile], ranks: usize) -> Vec<f64> {
     let (smooth, rough) = (fit(tiles, ranks, &slopes), fit(tiles, ranks, &vec![0.0; slopes.len()]));
     let (misfit, slowness) = if smooth.0 < 1.5 * rough.0 { smooth } else { rough };
     // An estimate that is smaller than its error is ignored.
-    let error = ERROR_MIN.max(ERROR_PER_MISFIT * misfit * (crate::number("err", 0.0) * ranks as f64 / tiles.len() as f64).clamp(1.0, 2.0));
-    slowness.into_iter().map(|it| if it.abs() > error && !crate::on("alike") { it.exp() } else { 1.0 }).collect()
+    let growth = (ERROR_TILES * ranks as f64 / tiles.len() as f64).clamp(1.0, ERROR_GROWTH_MAX);
+    let error = ERROR_MIN.max(ERROR_PER_MISFIT * growth * misfit);
+    slowness.into_iter().map(|it| if it.abs() > error { it.exp() } else { 1.0 }).collect()
 }
 
 /// Given each rank's slowness or time, of which there must be one, the value beyond which it is a straggler.

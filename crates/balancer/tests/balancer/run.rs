@@ -38,7 +38,7 @@ struct Partition {
 
 #[derive(Clone, Default)]
 struct Worker {
-    /// By step, with long tasks first even if they are one step ahead.
+    /// By step, then long tasks first.
     ready: BinaryHeap<Reverse<(u64, bool, usize)>>,
     running: u32,
     /// For the first worker of a machine: until when that is sending partitions, and receiving them.
@@ -241,16 +241,15 @@ impl Run {
         }
         partition.halos[step as usize % 2] = 0;
         let is_short = partition.average_ms[step as usize % STAGES] < 3.1 * self.world.task_scale;
-        self.workers[from].ready.push(Reverse((step + u64::from(is_short && std::env::var("G").is_ok_and(|it| it.contains("lead"))), is_short, p)));
+        self.workers[from].ready.push(Reverse((step, is_short, p)));
         self.dispatch(from);
     }
 
     fn dispatch(&mut self, worker: usize) {
         while self.workers[worker].running < self.world.cores
-            && let Some(Reverse((.., p))) = self.workers[worker].ready.pop()
+            && let Some(Reverse((step, _, p))) = self.workers[worker].ready.pop()
         {
             self.workers[worker].running += 1;
-            let step = self.partitions[p].step;
             let (iteration, stage, seconds) =
                 (step / STAGES as u64, step as usize % STAGES, self.now_ms / 1e3);
             let declared_ms = self.world.task_scale

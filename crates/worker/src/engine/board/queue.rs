@@ -14,10 +14,6 @@ use crate::engine::partition::Partition;
 /// With less, the older tasks that it delays would soon leave cores idle.
 const DEPTH_FIRST_SLACK_MIN: f32 = 16.0;
 
-/// A tight partition goes before tasks that are this many steps older: one launch, with its send and
-/// its receive. It then has a lead to spend when it must wait (`journal/goodput-on-one-host.md`).
-const TIGHT_LEAD_STEPS: u64 = 3;
-
 #[derive(Default)]
 pub struct Queue {
     /// Whether the run goes on. If not, the queue counts as empty.
@@ -60,14 +56,13 @@ impl Queue {
 /// The least goes first. It `is_hot` if the task would best follow the partition's last one at once.
 pub fn urgency(partition: &Partition, kind: TaskKind, slack: f32, is_hot: bool) -> u64 {
     let (may_go_deep, peer) = (slack >= DEPTH_FIRST_SLACK_MIN, partition.peers().first());
-    static LEAD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("G").is_ok_and(|it| it.contains("lead")));
     let fields_and_widths = [
         // Sends come before kernels: they are short, and others wait for them.
         (u64::from(kind != TaskKind::Send), 1),
         // Then a partition that goes depth first: it has just run, so its fields are in the cache.
         (u64::from(!(may_go_deep && is_hot)), 1),
-        // Then the oldest, where those that can afford to wait count as younger than they are.
-        (partition.cursor.0 + if slack >= TIGHT_SLACK && *LEAD { TIGHT_LEAD_STEPS } else { 0 }, 42),
+        // Then the oldest.
+        (partition.cursor.0, 42),
         // Then the edges of tiles, which are computed first because others wait for them.
         (u64::from(kind != TaskKind::Edges), 1),
         // Then those that can least afford to wait.
