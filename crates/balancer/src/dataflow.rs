@@ -17,10 +17,6 @@ const JITTER: f64 = 0.02;
 /// The time of an iteration, if each tile is on the rank that `owners` gives. A step is one task of
 /// every tile, which needs its neighbours' halos from the step before. Costs O(links × [`STEPS`]).
 pub(crate) fn iteration_ms(model: &Model, owners: &[usize]) -> f64 {
-    let r = |o| run(model, owners, o);
-    match &*std::env::var("G").unwrap_or_default() { "off" => 1e9, "mirror" => r(2), "both" => r(0).max(r(1)), _ => r(0) }
-}
-fn run(model: &Model, owners: &[usize], o: u32) -> f64 {
     let tiles = &model.tiles;
     let mut readers = vec![Vec::new(); tiles.len()];
     for (reader, tile) in tiles.iter().enumerate() {
@@ -44,7 +40,7 @@ fn run(model: &Model, owners: &[usize], o: u32) -> f64 {
             if inputs[step as usize][tile] > tiles[tile].links.len() {
                 // As on a worker, the oldest task goes first, and then a long tile's.
                 let is_short = !model.is_long(tasks_ms[tile]);
-                ready[rank].push(Reverse((step, (is_short, match o { 0 => (0, 0), 1 => ((tasks_ms[tile] * 1e6) as usize, 0), _ => (tiles[tile].links.iter().map(|&it| owners[it]).filter(|&it| it != rank).min().unwrap_or(usize::MAX), tiles[tile].id.0) }), tile)));
+                ready[rank].push(Reverse((step, is_short, tile)));
             }
         };
         if event == Event::Input {
