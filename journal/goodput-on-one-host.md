@@ -70,7 +70,7 @@ In the run of 0.908, which took 13.29 s, from the times at which commits reached
 | Two checkpoints, each of which slows the job by a tenth for over 2 s; and the benchmark's own wait after its warm-up | 0.48, by subtraction |
 | Fetching the answer | 0.02 |
 
-Automatic tiles have no long partitions, so nothing here helps them. Two runs with rival planners gave 0.859 and 0.860, at 21.1 to 21.2 ms a step. They lose 0.21 s before the first commit, and about 0.1 s
+Automatic tiles were not timed with the chosen changes. Two runs with rival planners gave 0.859 and 0.860, at 21.1 to 21.2 ms a step. They lose 0.21 s before the first commit, and about 0.1 s
 near the steps at which kernels are [checked in parts](automatic-tiles.md). A check copies and hashes a whole field, of which this kernel touches little. We did not profile that, or change it.
 
 ## What failed
