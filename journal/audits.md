@@ -6,7 +6,51 @@ that wrote none of the system. All figures are real.
 
 ## The twenty-third audit
 
-It followed the fence around tasks' files, meshes and coupling. All runs used a development build, on one shared host of 32 CPUs.
+It followed the fence around tasks' files, meshes and coupling. **In 2,974 faults on 762cee53, no answer or file was wrong, no saved checkpoint was lost, and nothing panicked.
+But the sweep's verdict is "broken": eight seeds held, and three reported six breaks.** We judge all six to be [errors of the audit](#the-six-breaks), two of them by inference.
+The seeds ran once, side by side for 12 minutes, with a development build, on one shared host of 32 CPUs whose load passed 500. The command was `sweep.py --seed 34101 --minutes 12`.
+
+| Seed | Shape | Cores a worker | Aimed at | Faults | Breaks |
+|---|---|---|---|---|---|
+| 34101 | apart | 4 | The default lanes | 313 | 0 |
+| 34102 | shared | 2 | Durable machines and zones | 250 | 0 |
+| 34103 | five | 3 | `zoned mpi coupled filed` | 242 | 0 |
+| 34104 | four | 8 | Many cores | 265 | 1 |
+| 34105 | three | 1 | Models that use files | 255 | 4 |
+| 34106 | apart | 2 | `filed mpi`, with zones and old logs | 262 | 0 |
+| 34107 | shared | 2 | Steady churn | 157 | 0 |
+| 34108 | shared | 3 | Five lasting faults | 192 | 1 |
+| 34109 | shared | 2 | Woken writers | 200 | 0 |
+| 34110 | four | 4 | Recalls | 468 | 0 |
+| 34111 | four | 2 | Ghost zones | 370 | 0 |
+
+Of 239 jobs, 194 finished and 45 were cancelled on purpose. 77,098 values, 2,077 fetches, 1,194 exports and 8,903 readings of records were NumPy's, and the 2,562 files of 28 MPI jobs were right.
+8,706 checkpoints and 1,197 rollbacks were checked against the disks. The longest stall after faults had stopped was 51 s, of 60 allowed.
+No doctored record was missed. Two falsifications, both of an inherited constant field, found nothing to doctor.
+
+| What occurred, by the record | Times |
+|---|---|
+| Sampled tasks that overlapped on a worker; rollbacks of their jobs | 6,761; 201 |
+| Recalls of grants | 15 |
+| Sampled steps with ghost zones; rollbacks of their jobs | 584; 132 |
+| Machines replaced under a job in steady churn | 9 |
+| Zones that lost power under a job; that stayed dead; losses of every preemptible machine | 28; 7; 3 |
+| Drains that moved work and ended safe; nodes that left after a notice | 51; 13 |
+| Tasks that woke before a write, after a rollback; workers with MPI ranks that did; those of either that woke after the job's end | 33; 9; 4 |
+| Rollbacks of MPI jobs that finished; of coupled jobs with meshes | 68; 60 |
+
+### The six breaks
+
+Five are rollbacks to a checkpoint that was *newer* than the saved one, and that no event had announced. In each, the disks held packs of that step, the saved checkpoint stayed beside them, and the job finished with NumPy's answers.
+
+| Count | Seed | What happened | Cause |
+|---|---|---|---|
+| 1 | 34104 | The resume of an MPI job was refused, since no controller led | None did, so the refusal was right. The trial does not try again, as the other trials do |
+| 3 | 34105 | A `filed` job went back to iteration 61, with 60 saved | The check had accepted a first rollback to those packs, but forgets that. They were cut after step 61's tasks, which the check took to mean that the job had not waited. Its earlier rule reports only one of the three |
+| 1 | 34105 | That job was suspended with two machines up, and went back to 8, with 7 saved | The check allows a provisional checkpoint only where a driver waits. We infer that the suspension asked for this one. The documents do not list that cause |
+| 1 | 34108 | A `laden` job went back to 123, with 116 saved | Five of seven machines died during an ordinary save of 123, and the driver then waited at 125. The job said that it went on with provisional checkpoints, and we infer that this save became one |
+
+No event announces a provisional checkpoint, so the audit must guess which there are, and this is not the first audit in which it guessed wrongly. An event would let it check them exactly.
 
 ### What the audit had not shown
 
@@ -39,6 +83,7 @@ We kept the Python audit since it shares no code with Stencil, and checks far mo
 | 34001 | Before the fence | 48 | 206 breaks. The new fault gave the known wrong answer within a minute, with only three woken tasks |
 | 34011, 34012 | 01905e71 | 178 | Three breaks, by the audit's mistake: its file of weights named no shape, so Stencil rightly refused a mesh as the target |
 | 34013, 34021 to 34023, 34031, 34032 | 01905e71 | 566 | Held |
+| 34041 to 34043, to get more recalls | Later commits | 237 | Held |
 
 They found one bug, which no check looks for. The error of any kernel that failed on a mesh blamed a NaN, which was only the halo's row of NaN. It is fixed.
 
