@@ -52,6 +52,9 @@ Five are rollbacks to a checkpoint that was *newer* than the saved one, and that
 
 No event announces a provisional checkpoint, so the audit must guess which there are, and this is not the first audit in which it guessed wrongly. An event would let it check them exactly.
 
+Two errors were mended afterwards. The trial now tries again while no controller leads, which has not been run. The check now allows for packs that were cut inside a step.
+Checked again, the record of 34105 has two breaks, 34108 keeps its one, and three that held still do. No seed was run again.
+
 ### What the audit had not shown
 
 We read the documents' promises again beside the checks. A check that has nothing to compare passes, so an audit could hold without meeting what it claimed to cover.

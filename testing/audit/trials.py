@@ -292,7 +292,10 @@ class Trials:
                 for _ in range(30)
             )
             self.finish(driver)
-        code, _, said = self.finish(start(job := name + "-resumed", "--resume-from", export))
+        for _ in range(30):
+            code, _, said = self.finish(start(job := name + "-resumed", "--resume-from", export))
+            if code != 3 or not said.startswith("error: no controller leads"):
+                break
         got, right = (
             (None, None) if code else (ranks.files_in(files), ranks.expected(spec)["files"])
         )

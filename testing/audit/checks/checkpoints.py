@@ -168,11 +168,13 @@ def looks_acknowledged(h, job, event, packs):
     """Whether the job had waited for those packs and then gone on, or had said that it would, or
     they lacked a third copy."""
     whole, t, step = whole_at(h, job, packs), when(event), event["iteration"]
-    went_on = [when(e) for e in h.of(job, "committed") if e["iteration"] > step]
+    # Packs that were cut inside a step hold its first tasks' work already.
+    following = step + (h.tags[packs[0]] != cases.tag(h.spec(job), step))
+    went_on = [when(e) for e in h.of(job, "committed") if e["iteration"] > following]
     went_on += [
         line["t"]
         for line in h.lines["ran"]
-        if line["case"] == h.case_of[job] and line["step"] >= step
+        if line["case"] == h.case_of[job] and line["step"] >= following
     ]
     # A job runs on beside an ordinary save, so only one that stood still shows anything.
     attempt = max((when(e) for e in h.of(job, "resumed") if when(e) < whole), default=0)
