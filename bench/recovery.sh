@@ -2,7 +2,7 @@
 # What faults cost, on a cluster of network namespaces on this host: three runs of each, as JSON lines.
 # Tasks sleep, so the cores are emulated; the processes, disks and faults are real.
 #
-# usage: recovery.sh STENCIL_AUDIT SCRATCH_FOLDER > results/recovery.jsonl
+# usage: recovery.sh STENCIL_LAB SCRATCH_FOLDER > results/recovery.jsonl
 # The last benchmark needs 16 GB in the scratch folder, and 6 GB of memory.
 set -euo pipefail
 audit=$1 scratch=$2

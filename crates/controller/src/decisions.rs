@@ -7,9 +7,10 @@
 
 use std::collections::BTreeMap;
 
+use stencil_model::Iteration;
 use stencil_protocol::status::{Event, EventKind};
 use stencil_protocol::words::list;
-use stencil_protocol::{JobId, MachineName, words};
+use stencil_protocol::{CheckpointId, JobId, MachineName, words};
 
 use crate::state::{Applying, Ask, AttemptOp, Exclusion, Job, JobOp, Op, Quarantine};
 use crate::{Command, Now, State};
@@ -47,6 +48,13 @@ struct Before {
     excluded: Option<BTreeMap<MachineName, Exclusion>>,
     /// The reason, if the command ends a quarantine.
     readmission: Option<String>,
+    /// The provisional checkpoint of the command's job, if it has one.
+    provisional: Option<(CheckpointId, Iteration)>,
+}
+
+fn provisional(job: &Job) -> Option<(CheckpointId, Iteration)> {
+    let cut = job.checkpoints.saved.as_ref().filter(|cut| cut.is_provisional)?;
+    Some((cut.id, cut.mark.iteration))
 }
 
 impl Before {
@@ -57,6 +65,7 @@ impl Before {
                 next_events: state.job(*id).map(next_event).into_iter().collect(),
                 excluded: None,
                 readmission: None,
+                provisional: state.job(*id).and_then(provisional),
             },
             _ => Self {
                 next_events: state.jobs().map(next_event).collect(),
@@ -66,6 +75,7 @@ impl Before {
                     Op::Leaving(_) => Some("the node that was stopping has ended".into()),
                     _ => None,
                 },
+                provisional: None,
             },
         }
     }
@@ -74,6 +84,11 @@ impl Before {
         if let Some(job) = job.and_then(|id| state.job(id)) {
             let first = self.next_events.get(&job.id).copied().unwrap_or(0);
             job.events.since(first).iter().for_each(|event| log_event(job, event));
+            let is_new = |it: &_| self.excluded.is_none() && self.provisional != Some(*it);
+            if let Some((_, Iteration(iteration))) = provisional(job).filter(is_new) {
+                let (job, text) = (&job.spec.name, "rollbacks now go to a provisional checkpoint");
+                tracing::info!(decision = "provisional", job, iteration, "job `{job}`: {text}");
+            }
         }
         let Some(excluded) = self.excluded else { return };
         for machine in excluded.keys().filter(|machine| !state.excluded.contains_key(machine)) {
