@@ -89,3 +89,16 @@ runs then differed by a factor of two on these shared hosts, so the kernel now t
   One that takes only numbers [is repeated in each copy](hunt-native-restart.md#set-up-calls).
 - The system's libraries, BLAS, and whatever does not fit in 32 MiB are shared by the cores, and must be thread-safe.
 - An audited task repeats what it prints or writes through C++ streams or the system's libraries, and updates to files of over 16 MiB.
+
+## Libraries with thread-local variables
+
+One kernel set a static variable and the next used it. On a loaded machine, 78 of 695 such jobs of one partition were not refused, and gave 0.
+The first guess was a race for the pool of instances, but with that closed 49 of 529 still went unnoticed. Without the library's
+thread-local variable none of 753 did. Only the thread that loaded such an instance can run it. So when another core borrowed one of the two tasks,
+the second ran in a fresh instance, and agreed with its audit.
+
+| Option | Verdict |
+|---|---|
+| Move the thread-local variables with the instance | They may point into themselves, and their destructors belong to the thread |
+| Never borrow such a library's tasks | Uneven work would leave cores idle in every step |
+| Run each partition's first task of such a kernel on its own core | Chosen, and the only one built. All of 1,509 such jobs were refused |

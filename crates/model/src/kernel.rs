@@ -192,6 +192,12 @@ pub trait Kernel: Send + Sync {
         None
     }
 
+    /// Whether a task can find what earlier ones have wrongly left behind only if it has their thread.
+    /// A worker then runs each partition's first task of it on that partition's own core.
+    fn is_bound_to_threads(&self) -> bool {
+        false
+    }
+
     /// The files that this thread's runs have used since it last asked.
     fn take_files(&self) -> Vec<FileUse> {
         Vec::new()

@@ -68,6 +68,10 @@ impl Kernel for Observed {
         self.kernel.sharer()
     }
 
+    fn is_bound_to_threads(&self) -> bool {
+        self.kernel.is_bound_to_threads()
+    }
+
     fn take_files(&self) -> Vec<FileUse> {
         UNTAKEN.take()
     }

@@ -71,6 +71,8 @@ type Kept = CachePadded<Mutex<Option<Box<Pooled>>>>;
 pub struct Library {
     image: Image,
     role: Role,
+    /// Whether it has thread-local variables, so that only the thread that loaded an instance can run it.
+    pub is_bound_to_threads: bool,
     /// The instance that each thread used last, for ordinary and for muted tasks. Other threads seldom
     /// touch it, so a core's usual task shares no lock or cache line with another core.
     kept: [ThreadLocal<Kept>; 2],
@@ -91,7 +93,8 @@ impl Library {
         let bundle = Bundle::decode(code)?.for_this_machine();
         let (kept, idle, auditors, trials) = Default::default();
         let image = Image::new(&bundle, role == Role::Serial)?;
-        let library = Self { image, role, kept, idle, auditors, trials };
+        let is_bound_to_threads = image.has_thread_locals();
+        let library = Self { image, role, is_bound_to_threads, kept, idle, auditors, trials };
         let first = library.another(environment, false)?;
         if let Some(drivers) = &bundle.platform {
             library.image.platform().check_against(drivers)?;
@@ -209,7 +212,7 @@ impl Library {
         }
         let mut idle = self.idle.lock();
         idle.extend(own);
-        let is_bound = self.image.has_thread_locals();
+        let is_bound = self.is_bound_to_threads;
         let merit = |(index, p): (usize, &Pooled)| {
             let missed = kernel
                 .setups

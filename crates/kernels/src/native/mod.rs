@@ -149,6 +149,10 @@ impl Kernel for NativeKernel {
         Some(512 << 10)
     }
 
+    fn is_bound_to_threads(&self) -> bool {
+        self.library.is_bound_to_threads
+    }
+
     fn sharer(&self) -> Option<fn(&mut Buffer)> {
         Some(arena::adopt)
     }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use stencil_model::files::Lineage;
 use stencil_model::{
     Buffer, CodeHash, Declaration, Iteration, Kernel, KernelError, KernelId, KernelLoader,
-    PartitionId, Place, Schema, Serial,
+    KernelSource, PartitionId, Place, Schema, Serial,
 };
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::Secured;
@@ -124,6 +124,14 @@ impl Context {
     /// The kernel's [band size](Kernel::band_bytes), if it has one and has been loaded.
     pub fn band_bytes(&self, id: KernelId) -> Option<usize> {
         self.loaded(id)?.band_bytes()
+    }
+
+    /// Whether the kernel is [bound to threads](Kernel::is_bound_to_threads), or may prove to be
+    /// once it is known here and loaded.
+    pub fn may_be_bound_to_threads(&self, id: KernelId) -> bool {
+        let is_native = || matches!(self.schema.kernel(id).source, KernelSource::Native(_));
+        id.index() >= self.kernels.len()
+            || self.loaded(id).map_or_else(is_native, Kernel::is_bound_to_threads)
     }
 
     /// The kernel, if it has been loaded.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stencil_model::{Edit, Grid, PartitionId, Topology};
+use stencil_model::{CodeHash, Edit, Grid, KernelSource, PartitionId, Topology};
 use stencil_protocol::worker::{FromWorker, ToWorker};
 use stencil_worker::{Core, Engine};
 
@@ -13,9 +13,13 @@ const SHORT: Duration = Duration::from_micros(10);
 
 /// A ring on one worker of two cores, with four iterations granted.
 fn ring() -> (Harness, [Core; 2]) {
+    ring_of(("add", KernelSource::Builtin))
+}
+
+fn ring_of(kernel: (&str, KernelSource)) -> (Harness, [Core; 2]) {
     let grid = Grid { periodic: vec![true], ..Grid::new(&[PARTITIONS]) };
     let edit = Edit { add: (0..PARTITIONS).map(PartitionId).collect(), ..Edit::default() };
-    let mut harness = Harness::with_cores(1, 2, Topology::Grid(grid), edit);
+    let mut harness = Harness::with_kernel(kernel, 1, 2, Topology::Grid(grid), edit);
     harness.grant(Harness::iterations(4));
     (harness, [0, 1].map(Core::new))
 }
@@ -43,6 +47,30 @@ fn a_core_with_short_tasks_borrows_only_when_it_has_none_of_its_own() {
     // Its 20 partitions get as far as they can without the other core's.
     let own = kernels.iter().take_while(|&&(partition, _)| partition >= PARTITIONS / 2).count();
     assert_eq!(own, 20 + 18 + 16 + 6, "{kernels:?}");
+}
+
+/// Otherwise no audit might find what an earlier kernel has left in the library's static variables.
+#[test]
+fn the_first_tasks_of_a_kernel_that_is_bound_to_threads_are_not_borrowed() {
+    for (name, time) in [("bound", SHORT), ("bound", Duration::from_millis(5)), ("add", SHORT)] {
+        let (mut harness, mut cores) = ring_of((name, KernelSource::Native(CodeHash::of(b""))));
+        let engine = &mut harness.workers[0].engine;
+        let mut run_all = |core: &mut Core| {
+            let mut places = Vec::new();
+            while engine.start(core) {
+                places.extend(core.place().map(|(_, partition, step)| (partition.0 / 20, step.0)));
+                core.execute(|_, _, _| unreachable!("there is one worker"));
+                engine.finish(core, time);
+            }
+            places
+        };
+        let (first, second) = (run_all(&mut cores[1]), run_all(&mut cores[0]));
+        assert_eq!(first.contains(&(0, 0)), name == "add", "{name}: {first:?}");
+        if name == "bound" {
+            assert!(!second.contains(&(1, 0)) && second.contains(&(1, 3)), "{second:?}");
+        }
+        assert_eq!(harness.fetch(), ring().0.fetch());
+    }
 }
 
 #[test]

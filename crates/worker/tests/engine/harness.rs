@@ -41,23 +41,55 @@ fn add_halos(task: &mut Task<'_>) -> Result<(), KernelError> {
     Ok(())
 }
 
+/// The same, in a library with thread-local variables.
+struct Bound;
+
+impl Kernel for Bound {
+    fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
+        add_halos(task)
+    }
+
+    fn is_bound_to_threads(&self) -> bool {
+        true
+    }
+}
+
+/// Finds a kernel by its name, whatever its source.
+struct Loader(Registry);
+
+impl KernelLoader for Loader {
+    fn load(&self, spec: &KernelSpec, schema: &Schema) -> Result<Arc<dyn Kernel>, KernelError> {
+        self.0.load(&KernelSpec { source: KernelSource::Builtin, ..spec.clone() }, schema)
+    }
+
+    fn builtins(&self) -> Vec<String> {
+        self.0.builtins()
+    }
+}
+
 impl Harness {
     pub fn new(workers: u32, topology: Topology, edit: Edit) -> Self {
         Self::with_cores(workers, 1, topology, edit)
     }
 
     pub fn with_cores(workers: u32, cores: u32, topology: Topology, edit: Edit) -> Self {
+        Self::with_kernel(("add", KernelSource::Builtin), workers, cores, topology, edit)
+    }
+
+    pub fn with_kernel(
+        (name, source): (&str, KernelSource),
+        workers: u32,
+        cores: u32,
+        topology: Topology,
+        edit: Edit,
+    ) -> Self {
         let layout = match &topology {
             Topology::Grid(grid) if grid.auto => {
                 Layout::Tiled(Tiled::new(Dtype::U64, (TopologyId(0), grid), &[16, 16]))
             }
             _ => Layout::Array { dtype: Dtype::U64, shape: vec![1] },
         };
-        let kernel = KernelSpec {
-            name: "add".into(),
-            source: KernelSource::Builtin,
-            config: Vec::new().into(),
-        };
+        let kernel = KernelSpec { name: name.into(), source, config: Vec::new().into() };
         let mut structure = Structure::default();
         structure.apply(&Change::Declare(Declaration::Topology(topology)));
         structure.apply(&Change::Declare(Declaration::Field(Field::new("u", layout))));
@@ -191,8 +223,9 @@ impl Worker {
             WorkerInfo { name, incarnation: Incarnation(0), address, cores, memory_bytes: 0 };
         let mut kernels = Registry::default();
         kernels.add("add", add_halos);
+        kernels.add("bound", Bound);
         kernels.add("sweep", crate::fusion::Sweep);
-        let mut engine = Engine::new(info, Arc::new(kernels));
+        let mut engine = Engine::new(info, Arc::new(Loader(kernels)));
         engine.hello();
         engine.on_leader(ToWorker::Welcome(Term(2)));
         Self { engine, core: Core::default(), told: Vec::new(), sent: Vec::new() }

@@ -4,9 +4,10 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use rustc_hash::FxHashSet;
-use stencil_model::PartitionId;
+use stencil_model::{KernelId, PartitionId};
 
 use crate::engine::TaskKind;
+use crate::engine::context::Context;
 use crate::engine::load::TIGHT_SLACK;
 use crate::engine::partition::Partition;
 
@@ -20,8 +21,9 @@ pub struct Queue {
     pub is_open: bool,
     /// Partitions that may be able to walk on.
     pub woken: Vec<PartitionId>,
-    /// Those that have a task, by [`urgency`].
-    pub ready: BinaryHeap<Reverse<(u64, PartitionId)>>,
+    /// Those that have a task, by [`urgency`]. If it is the partition's first of a kernel that may be
+    /// bound to threads, that kernel is named too.
+    pub ready: BinaryHeap<Reverse<(u64, PartitionId, Option<KernelId>)>>,
     /// Those that wait for a value.
     pub parked: Vec<PartitionId>,
     /// Those that have no step to take on the tape.
@@ -40,12 +42,18 @@ impl Queue {
         self.ready.peek().filter(|_| self.woken.is_empty()).map_or(0, |first| first.0.0)
     }
 
+    /// Whether other cores must leave it alone for now, since its first task must run at home.
+    pub fn is_reserved(&self, context: &Context) -> bool {
+        let kernel = self.ready.peek().and_then(|first| first.0.2);
+        kernel.is_some_and(|it| context.may_be_bound_to_threads(it))
+    }
+
     /// A core that borrows takes a ready task if there is one, and leaves the walks to the owner.
     pub fn pop(&mut self, is_borrowed: bool) -> Option<PartitionId> {
         if !self.is_open {
             None
         } else if self.woken.is_empty() || (is_borrowed && !self.ready.is_empty()) {
-            self.ready.pop().map(|Reverse((_, id))| id)
+            self.ready.pop().map(|Reverse((_, id, _))| id)
         } else {
             self.woken.pop()
         }

@@ -33,10 +33,19 @@ impl Board {
         let own = core.index();
         let mut guard = self.local(own);
         let Some(local) = &mut *guard else { return false };
-        while let Some(from) = self.choose_queue(core, reach) {
+        let mut is_turned_away = false;
+        while let Some(from) = match is_turned_away {
+            true => (self.signals.queued(own) > 0).then_some(own),
+            false => self.choose_queue(core, reach),
+        } {
             let is_borrowed = from != own && !core.runs_long_tasks();
-            let Some(id) = self.with_queue(from, |queue| queue.pop(is_borrowed)) else { continue };
+            let popped = self.with_queue(from, |queue| {
+                (from == own || !queue.is_reserved(&local.view.context))
+                    .then(|| queue.pop(is_borrowed))
+            });
+            is_turned_away |= popped.is_none();
             self.refresh(local);
+            let Some(id) = popped.flatten() else { continue };
             let (mut walker, slot) = Walker::new(self, local, id);
             let mut slot = lock(slot);
             if let State::Ready(kind) = slot.state {

@@ -121,14 +121,20 @@ impl<'a> Walker<'a> {
     fn queue_task(&self, slot: &mut Slot, mut kind: TaskKind, is_hot: bool) {
         let View { context, tape, worker_load, .. } = self.view;
         let partition = slot.partition.as_ref().expect("a partition that walks is here");
+        let mut bound = None;
         if let Some(Work::Launch(launch, _)) = tape.get(partition.cursor).map(|step| &step.work) {
             let planner = Planner { context, tape, worker_load, lateness: self.lateness };
             kind = planner.plan(launch, partition, &mut slot.times);
+            bound = Some(launch.kernel).filter(|&it| {
+                slot.times.latest(it, TaskKind::Launch).is_none()
+                    && context.may_be_bound_to_threads(it)
+            });
         }
         let is_hot = is_hot && tape.is_near_front(partition.cursor);
         let urgency = urgency(partition, kind, worker_load.slack(slot.load.iteration_ns), is_hot);
         slot.state = State::Ready(kind);
-        self.board.with_queue(slot.core, |queue| queue.ready.push(Reverse((urgency, self.id))));
+        let core = if bound.is_some() { slot.home } else { slot.core };
+        self.board.with_queue(core, |it| it.ready.push(Reverse((urgency, self.id, bound))));
     }
 
     /// Lists a partition that waits for the run. If the run has already woken such partitions for
