@@ -134,6 +134,16 @@ Saves with no pacing [cost more](full-size-checkpoints.md#the-floor-is-64-s-and-
 **A fourth rule showed only with real processes.** On a host with a load of 110, a restore took longer than the interval of 11 s. The one save in six failures then held seven steps, and the job kept none of its pace.
 Eight machines did the same, with one step in each save. So a restore now uses up at most half of an interval.
 
+These are **real**, from `bench/churn.py` with 2.4 GB, no cap, six failures and stores in memory. Each is one run, on an overloaded host.
+
+| | First failure, after the first save | Host's load | Pace kept | Longest stall | Steady pace | Steady stall |
+|---|---|---|---|---|---|---|
+| Before | At once | 110 | 0% | 157 s | 0% | 106 s |
+| All four rules | At once | 90-140 | 35% | 23 s | 32% | 19 s |
+| The same | 25 s | 45-140 | 27% | **87 s** | 40% | **37 s** |
+
+**So half the pace is still missed.** In the second row, a failure took 3 s to notice and 5 to restore, and a save up to 8 s. That leaves about 9 s of 25.
+
 ## Questions for separate machines
 
 On one host a save crosses no network, so its pace disturbs no halo. Eight machines of eight cores are about the fewest on which a save is striped over six links.
@@ -150,7 +160,7 @@ The slower run lost five points more to imbalance, from before its first save, a
 
 | Six failures, 21 to 28 s apart | Longest stall | Steps saved during the wave | Digest |
 |---|---|---|---|
-| The first three rules | 100 s | 2 | That of the calm runs |
+| The first three rules | 100 s | 2 | The reference run's |
 | All four, on slower machines | 137 s | 0 | None: we stopped it after 420 s |
 
 Only [snapshots in memory](#snapshots-in-a-neighbours-memory), which send half as much, or a faster network could change that.

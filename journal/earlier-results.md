@@ -538,3 +538,24 @@ and its last run was probably disturbed. [The raw results](../bench/results/glob
 
 The target was to be faster than MPI. **On 32 cores it is missed, most of all on the smaller grids,** whose solver makes about 55 exchanges a step between tasks of some tens of microseconds.
 [The journal](global-ocean.md) says where the time goes, and which of the model's choices favour which side.
+
+## The scoreboard of c625f4f
+
+### The headline
+
+Goodput of the ocean on 56 workers, with 20 partitions of 16 MiB each, 1,200 steps and a checkpoint every 20 s. The versions took turns, and every digest matches the reference run's.
+
+| | 80b0278 | c625f4f | Ratio of each pair | Target |
+|---|---|---|---|---|
+| Fixed tiles | 0.503, 0.526, 0.527 | 0.571, 0.518, 0.611 | 1.14, **0.99**, 1.16 | 0.60, and 1.15 times: **met by one run of three** |
+| Automatic tiles, against 80b0278's fixed ones | | 0.675, 0.676, 0.705 | 1.34, 1.29, 1.34 | 0.72, and 1.4 times: **missed** |
+
+A run that ends within about 45 s completes one save and not two, and each save costs 2 to 3 s. That accounts for some of the gain, which would be smaller in a long run.
+The second run on fixed tiles was slow to save, made a patch just afterwards, and so paid for a second save.
+On fixed tiles, 19 to 23% of core time goes in waiting for halos, and 6 to 13% in imbalance. A step takes as long as [the most disturbed machine](resting-cores.md#what-this-cannot-cure) makes it.
+
+### At full size
+
+The ocean on 24 workers, with 56.5 GiB of state, 7,500 steps, and at most 60 s of work unsaved, gave a goodput of **0.518 and 0.570**, against a target of 0.52, which **the first just misses**. Both digests match the reference run's.
+Each run saved three checkpoints, and paused for at most 24 s for each ([why it pauses](striped-checkpoints.md)), which took 22% of its time. Both ended some way into an interval,
+so a long run would give up to three points less. There were two runs and not three, with no other version beside them. On other machines, 46e52b2 gave 0.375.

@@ -75,9 +75,9 @@ and for the reduction behind it. A ghost zone saves waits but no bytes, and thes
 - **A tighter bound on which ranks can copy a tile** (f3c8af09) took distances along each axis, to make planning cheaper in large jobs. Beside a pole, a rectangle that holds
   both a side strip and a strip from across the fold covers its whole tile, and so the zone spreads by a tile at each exchange. An owner then did not send what a copy awaited.
   The simulator's grids are too small to show that. The ocean hung after the loss of one of 16 machines, and a test on ragged regions then found this fault, though not in that
-  run. The bound is again one link for each exchange. With the same 380 tiles and two levels, on one host with delayed links, the ocean then lost three of 16 machines in turn, and gave MPI's digest.
+  run. The bound is again one link for each exchange. With the same 380 tiles and two levels, on one host with delayed links, the ocean then lost three of 16 machines in turn, and gave MPI's digest. So did [a run on 16 machines](main-job-on-machines.md#the-ocean-and-the-ring) that lost one.
 - **The root reported a launch's time as the sum over its tiles.** After three of six rollbacks on eight machines, the headline job got ghost zones for a few seconds. We infer that the root's first grant
-  had ended when only a tile or two had run. It now reports their mean, times its number of tiles. Neither the simulator nor one host showed this fault.
+  had ended when only a tile or two had run. It now reports their mean, times its number of tiles. Six more rollbacks on eight machines then gave none. Neither the simulator nor one host showed this fault, so it has no test.
 - **One k for all kernels** doubled the step: copies then compute the three-dimensional launches, and are sent their fields. So k is chosen for each kernel.
 - **The reach across a fold was one column short** for faces on a fold through cell centres. I had derived it by hand. One random program in 400 showed it,
   through the comparison with owners. A test now tries every cell, kind of point and fold against the halo code itself.

@@ -65,5 +65,5 @@ The earlier suspicion that saves had become dearer than in 80b0278 was wrong. Co
 
 ## Afterwards
 
-With this and [the new first patch](placing-by-measurement.md), the headline on 56 machines gave 1.14, 0.99 and 1.16 times the goodput of 80b0278 ([every run](../docs/performance.md#the-headline)).
+With this and [the new first patch](placing-by-measurement.md), the headline on 56 machines gave 1.14, 0.99 and 1.16 times the goodput of 80b0278 ([every run](earlier-results.md#the-scoreboard-of-c625f4f)).
 Those runs cannot say how much is due to which. A save there still cost 2 to 3 s, against 1.4 s on the calm machines above, so resting did nothing for saves at that size.
