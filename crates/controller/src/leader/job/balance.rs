@@ -26,7 +26,7 @@ pub fn review(led: &mut JobCoordinator, job: &Job, now: Clock, out: &mut Output)
         iterations_left: end.map(|end| end.saturating_sub(iterations)),
         is_steady: led.ranks.is_steady(job, out),
         is_saving: job.checkpoints.pending.is_some(),
-        age_ms: job.may_start_again().then(|| now.wall_ms.saturating_sub(run.placed_ms) as f64),
+        age_ms: job.is_unsaved().then(|| now.wall_ms.saturating_sub(run.placed_ms) as f64),
         round_trip_ms: f64::from(job.round_trip_us) / 1e3,
         is_style_free: job.spec.placement == PlacementStyle::Auto,
     };

@@ -77,12 +77,6 @@ impl Job {
         self.checkpoints.saved.is_none() && self.checkpoints.pending.is_none()
     }
 
-    /// Whether the balancer may have the job start again. It may not do so twice in a row, since no
-    /// estimate of the price is sure enough to rule out doing so for ever.
-    pub fn may_start_again(&self) -> bool {
-        self.is_unsaved() && !self.run.is_for_patch
-    }
-
     /// Applies a patch, and then drops the attempt in which partitions would have been sent. No
     /// fault has been recovered from, so the patch is the only event.
     pub fn start_again(&mut self, mut patch: PlannedPatch, cx: &mut Applying) {
