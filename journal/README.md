@@ -188,6 +188,7 @@ These replace much of what the entries above say about capture, machines and fil
 - [main-job-on-machines.md](main-job-on-machines.md): the headline, the full-size job, the ocean and the ring on separate machines.
 - [three-terabytes.md](three-terabytes.md): what is unknown about 3 TB on 1,200 workers, and what a run would cost.
 - [small-ocean.md](small-ocean.md): why the one-degree ocean is slower than MPI, and five rules for idle cores that did not clearly help.
+- [last-sweeps.md](last-sweeps.md): 28,000 new seeds, and the repros of earlier bugs.
 
 ## The code
 
