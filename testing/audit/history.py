@@ -6,6 +6,7 @@ import os
 import re
 from collections import Counter, defaultdict
 from dataclasses import dataclass
+from datetime import datetime
 
 import cases
 import oracle
@@ -34,6 +35,9 @@ FIELDS = {
 READ_FILES = (*cases.FORCED, "filed")
 FALLING_BACK = "provisional checkpoint is out of reach"
 NEVER = float("inf")
+DECISION = re.compile(
+    r'(\d{4}-\S+Z) .* decision="(provisional|rollback)" job="([^"]+)" iteration=(\d+)\n'
+)
 
 
 def true_time(t):
@@ -104,6 +108,11 @@ class History:
                 self.lines["fenced"].append({"log": path.name})
             for job in re.findall(r'job `([^`]+)`.*decision="recall"', self._text(path)):
                 self.lines["recall"].append({"log": path.name, "job": job})
+            for stamp, what, job, iteration in DECISION.findall(self._text(path)):
+                t = true_time(datetime.strptime(stamp, "%Y-%m-%dT%H:%M:%S.%f%z").timestamp())
+                self.lines["decision"].append(
+                    {"decision": what, "job": job, "iteration": int(iteration), "t": t}
+                )
         exported = defaultdict(set)
         for line in self.lines["export"]:
             exported[line["case"]] |= {line.get("iteration", 0)} - {0}
@@ -166,6 +175,9 @@ class History:
                     self.tags[pack] = line["tag"]
             elif line["what"] == "read" and (pack, machine) in held:
                 held[pack, machine].born = NEVER
+        self.decided = defaultdict(list)
+        for line in lines["decision"]:
+            self.decided[line["decision"], line["job"], line["iteration"]].append(line["t"])
         self._saved = {}
         return self
 
@@ -222,10 +234,10 @@ class History:
         """The packs of the provisional checkpoint that a save inherits, or a rollback uses, if
         there is one.
 
-        No event announces it. So it counts only in a job that reads files and has said, since
-        its last save, that it could not save; and only if it is newer than that save, has not
-        failed, was whole by then, and holds the iteration of `event`. The waits of a `laden` job
-        make provisional ones unsaid, but only with three copies.
+        A controller must have logged it for the iteration of `event`, after the packs were whole
+        and before that event. It counts only in a job that reads files and has said, since its
+        last save, that it could not save; and only if it is newer than that save, and has not
+        failed. The waits of a `laden` job make provisional ones unsaid, but only with three copies.
         """
         acks = [ack for ack in self.of(job, "checkpoint_saved") if ack["index"] < event["index"]]
         last = acks[-1] if acks else {"index": -1, "checkpoint": -1, "iteration": -1}
@@ -235,11 +247,8 @@ class History:
             if last["index"] < e["index"] < event["index"]
         ]
         kind, copies_min = self.spec(job)["kind"], 1 if notices else 3
-        if (
-            kind not in READ_FILES
-            or not (notices or kind == "laden")
-            or not self.may_wait(job, event, last)
-        ):
+        logged = self.logged_provisional(job, event)
+        if kind not in READ_FILES or not (notices or kind == "laden") or not logged:
             return None
         failed = {
             int(id)
@@ -266,8 +275,39 @@ class History:
             id
             for id, packs in by_checkpoint.items()
             if len({p for pack in packs for p in self.contents[pack]}) == self.partitions[job]
+            and self.whole_at(job, packs) < max(logged) + SLACK_S
         ]
-        return by_checkpoint[max(whole)] if whole else None
+        # A slow controller's line can follow a newer try at that iteration, which was then dropped.
+        kept = [
+            id
+            for id in whole
+            if not any(self.was_deleted(job, pack, when(event)) for pack in by_checkpoint[id])
+        ]
+        return by_checkpoint[max(kept or whole)] if whole else None
+
+    def logged_provisional(self, job: str, event: dict) -> list[float]:
+        """When controllers logged a provisional checkpoint of the event's iteration, before it.
+
+        An event bears the time of its proposal, and an acknowledgement may then still be in
+        flight. So the first log line of a rollback marks its place, if there is one.
+        """
+        step, t = event["iteration"], when(event)
+        if event["event"] == "resumed":
+            later = [when(e) for e in self.of(job, "resumed") if e["index"] > event["index"]]
+            until, lines = min(later, default=NEVER), self.decided["rollback", job, step]
+            t = min((moment for moment in lines if t <= moment < until), default=t)
+        return [moment for moment in self.decided["provisional", job, step] if moment <= t]
+
+    def whole_at(self, job: str, packs: list) -> float:
+        """When each of the packs first had a copy."""
+        return max(min(copy.born for copy in self.job_copies(job)[pack]) for pack in packs)
+
+    def was_deleted(self, job: str, pack: tuple, t: float) -> bool:
+        """Stencil deletes the packs of a checkpoint that has failed or been rolled back, and keeps
+        a provisional one's."""
+        return not self.holders(job, pack, t) and all(
+            copy.cause == "stencil" for copy in self.job_copies(job)[pack] if copy.born < t
+        )
 
     def was_provisional(self, job, checkpoint, ack):
         """Whether that checkpoint was a provisional one before the save `ack`, which may then
@@ -279,27 +319,6 @@ class History:
         return checkpoint < ack["checkpoint"] and any(
             packs[0][1] == checkpoint
             for packs in filter(None, (self.provisional(job, e) for e in events))
-        )
-
-    def may_wait(self, job, event, last_save):
-        """Whether a driver had cause to wait for a checkpoint in that iteration: to use a file,
-        or to be run again."""
-        kind, since = self.spec(job)["kind"], when(last_save) if "time_ms" in last_save else 0
-        if event["iteration"] % (
-            cases.OUTPUT_EVERY if kind == "filed" else cases.FORCING_EVERY
-        ) <= (kind == "filed"):
-            return True
-        starts = [
-            line["t"]
-            for line in self.lines["answer"]
-            if line["key"] == "opened" and line["job"] == job
-        ][1:]
-        reached = (
-            max((e["iteration"] for e in self.of(job, "committed") if when(e) < t), default=0)
-            for t in starts
-        )
-        return kind != "forced" and (
-            any(since < t < when(event) + BOUND_S for t in starts) or event["iteration"] in reached
         )
 
     def holders(self, job, pack, t):

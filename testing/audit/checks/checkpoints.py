@@ -151,47 +151,6 @@ def rebuilt(h, count):
     )
 
 
-def _was_deleted(h, job, pack, t):
-    """Stencil deletes the packs of a checkpoint that has failed or been rolled back, and keeps a
-    provisional one's."""
-    return not h.holders(job, pack, t) and all(
-        copy.cause == "stencil" for copy in h.job_copies(job)[pack] if copy.born < t
-    )
-
-
-def whole_at(h: History, job: str, packs: list) -> float:
-    """When each of the packs first had a copy."""
-    return max(min(copy.born for copy in h.job_copies(job)[pack]) for pack in packs)
-
-
-def looks_acknowledged(h, job, event, packs):
-    """Whether the job had waited for those packs and then gone on, or had said that it would, or
-    they lacked a third copy."""
-    whole, t, step = whole_at(h, job, packs), when(event), event["iteration"]
-    # Packs that were cut inside a step hold its first tasks' work already.
-    following = step + (h.tags[packs[0]] != cases.tag(h.spec(job), step))
-    went_on = [when(e) for e in h.of(job, "committed") if e["iteration"] > following]
-    went_on += [
-        line["t"]
-        for line in h.lines["ran"]
-        if line["case"] == h.case_of[job] and line["step"] >= following
-    ]
-    # A job runs on beside an ordinary save, so only one that stood still shows anything.
-    attempt = max((when(e) for e in h.of(job, "resumed") if when(e) < whole), default=0)
-    if any(attempt < moment <= whole for moment in went_on):
-        went_on = []
-    went_on += [
-        when(e)
-        for e in h.of(job, "checkpoint_failed")
-        if "goes on with provisional" in e["reason"] and e["iteration"] == step
-    ]
-    is_short = any(
-        len({copy.machine for copy in h.job_copies(job)[pack] if copy.born < t + SLACK_S}) < 3
-        for pack in packs
-    )
-    return is_short or any(whole < moment < t for moment in went_on)
-
-
 def _has_fallen_back(h, job, event):
     """Whether the job has given up a provisional checkpoint, and committed nothing new since."""
     before = [e for e in h.of(job, "committed", "resumed") if e["index"] <= event["index"]]
@@ -234,11 +193,7 @@ def newest(h, count):
                 if event["iteration"] in (starts if saved is None else {saved}):
                     continue
                 packs = h.provisional(job, event)
-                if (
-                    packs
-                    and not any(_was_deleted(h, job, pack, when(event)) for pack in packs)
-                    and looks_acknowledged(h, job, event, packs)
-                ):
+                if packs and not any(h.was_deleted(job, pack, when(event)) for pack in packs):
                     count["of them to a provisional checkpoint"] += 1
                 else:
                     yield Break(
