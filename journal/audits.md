@@ -47,13 +47,13 @@ Five are rollbacks to a checkpoint that was *newer* than the saved one, and that
 |---|---|---|---|
 | 1 | 34104 | The resume of an MPI job was refused, since no controller led | None did, so the refusal was right. The trial does not try again, as the other trials do |
 | 3 | 34105 | A `filed` job went back to iteration 61, with 60 saved | The check had accepted a first rollback to those packs, but forgets that. They were cut after step 61's tasks, which the check took to mean that the job had not waited. Its earlier rule reports only one of the three |
-| 1 | 34105 | That job was suspended with two machines up, and went back to 8, with 7 saved | The check allows a provisional checkpoint only where a driver waits. We infer that the suspension asked for this one. The documents do not list that cause |
+| 1 | 34105 | That job was suspended with two machines up, and went back to 8, with 7 saved | The check allowed a provisional checkpoint only where it expected a wait. We first blamed the suspension, wrongly: the packs were stored 3.4 s before it. The driver had been gone for over 4 s by then, and an absent driver counts as waiting, since its successor may change input files (`wants_checkpoint_for_files`) |
 | 1 | 34108 | A `laden` job went back to 123, with 116 saved | Five of seven machines died during an ordinary save of 123, and the driver then waited at 125. The job said that it went on with provisional checkpoints, and we infer that this save became one |
 
-No event announces a provisional checkpoint, so the audit must guess which there are, and this is not the first audit in which it guessed wrongly. An event would let it check them exactly.
+No event announces a provisional checkpoint, so the audit had to guess which there were, and this was not the first audit in which it guessed wrongly. It [now reads them from the controllers' logs](#repeated-with-an-exact-check-of-provisional-checkpoints).
 
-Two errors were mended afterwards. The trial now tries again while no controller leads, which has not been run. The check now allows for packs that were cut inside a step.
-Checked again, the record of 34105 has two breaks, 34108 keeps its one, and three that held still do. No seed was run again.
+Two errors were mended afterwards. The trial now tries again while no controller leads. The check was made to allow for packs that were cut inside a step.
+Checked again, the record of 34105 had two breaks, 34108 kept its one, and three that held still did. No seed was run again.
 
 ### What the audit had not shown
 
