@@ -189,6 +189,7 @@ These replace much of what the entries above say about capture, machines and fil
 - [three-terabytes.md](three-terabytes.md): what is unknown about 3 TB on 1,200 workers, and what a run would cost.
 - [small-ocean.md](small-ocean.md): why the one-degree ocean is slower than MPI, and five rules for idle cores that did not clearly help.
 - [last-sweeps.md](last-sweeps.md): 28,000 new seeds, and the repros of earlier bugs.
+- [final-figures.md](final-figures.md): 762cee53 in turn with 2c8e4fa, 80b0278 and e474ca15, on one host.
 
 ## The code
 
