@@ -104,6 +104,26 @@ Each met 100 random kills of ranks, workers, machines and leaders, pauses, and c
 The comparison ignores the numbers of the gyre's NetCDF folders, for which its ranks race. The files lay on one tmpfs.
 All three ran again at ca553fe6, after a change to how ranks wait. With 100 other faults each, and 60, 45 and 55 rollbacks, the comparisons came out the same.
 
+### Repeated with an exact check of provisional checkpoints
+
+Controllers now log each provisional checkpoint. A rollback may use one, and a save may inherit one, only if it was logged before that, and after its packs were on disk. The guesses about waits and acknowledgements are gone.
+Five new doctored records were caught: a line of another job, of another step, after the rollback, and before the packs, and packs that no disk held.
+
+**The sweep's verdict on 5afaeed0 is again "broken": in 2,196 faults, eight seeds held and three reported 49 breaks.** We found no wrong result of a faithful driver and no lost save among them, but one cluster never had a leader again.
+The command was `sweep.py --seed 34201 --minutes 9`, with a development build, at a load of over 300. Every situation that the sweep requires occurred, and no doctored record was missed. No seed was run again.
+
+| Seed | Breaks | What happened | Cause |
+|---|---|---|---|
+| 34203 | 4 | A driver of `coupled` that strayed on purpose was not refused, and reported three wrong values | The audit's, and not mended. It issued step 8 in place of step 6, and in this model those are the same statements. Two values are exactly NumPy's for step 6, and the third is a sum over the values and their labels |
+| 34205 | 20 | Two saves seemed to hold an earlier step, and then to lose their packs | The new check's. Each inherited a provisional checkpoint that was cut after a step's last task, and so was logged with the iteration before. A save may now inherit one whose packs fit both. Checked again, the record holds, and 71 doctored records are caught. Nobody else has checked that change |
+| 34208 | 25 | Two of three controllers restarted on old disks beside an intact one. None led in the remaining six minutes, so four jobs never ended | **Open.** The controllers said that most were on copies from before they last joined, and asked for `stencil recover`. The fault expects them to heal by themselves. We did not establish whether the copies were really that old |
+
+A trial of one minute before the sweep, seed 34051 on e9be320f, had 33 faults and **one break of promise 51, which is open**. A worker died of SIGKILL unharmed, 3.05 s after its Python job was cancelled, and the job that had just been given it rolled back at iteration 0.
+We infer that the worker ended itself since a task had outlasted its job (`backstop.rs`). Its log has no such warning, but that is written in the background and the kill follows at once. We do not know what held the task.
+That record's only such death was a break already, so the doctored record of a worker's death was missed there.
+
+We also checked the two mends above. The trial is as strict as before: it repeats only one refusal, and reports the thirtieth. The allowance for packs that were cut inside a step was less strict, since an unacknowledged save could pass as provisional, and its doctored record was moved by a step to fit. It is gone with the other guesses.
+
 ## The twenty-second audit
 
 It followed MPI programs, ghost zones, forcing and NetCDF output. **In 993 faults on c5a15a71 those four kept every promise that was checked, and no checkpoint was lost.

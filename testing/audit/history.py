@@ -247,7 +247,11 @@ class History:
             if last["index"] < e["index"] < event["index"]
         ]
         kind, copies_min = self.spec(job)["kind"], 1 if notices else 3
-        logged = self.logged_provisional(job, event)
+        # A save may also inherit one that was cut after the last task of the iteration before.
+        steps = {event["iteration"], event["iteration"] - (event["event"] != "resumed")}
+        logged = [
+            (n, t) for n in steps for t in self.logged_provisional(job, event | {"iteration": n})
+        ]
         if kind not in READ_FILES or not (notices or kind == "laden") or not logged:
             return None
         failed = {
@@ -275,7 +279,10 @@ class History:
             id
             for id, packs in by_checkpoint.items()
             if len({p for pack in packs for p in self.contents[pack]}) == self.partitions[job]
-            and self.whole_at(job, packs) < max(logged) + SLACK_S
+            and any(
+                self.holds_step(job, packs[0], n) and self.whole_at(job, packs) < t + SLACK_S
+                for n, t in logged
+            )
         ]
         # A slow controller's line can follow a newer try at that iteration, which was then dropped.
         kept = [
