@@ -12,6 +12,7 @@ Lists are in order. Seconds that the virtual CPUs waited for real ones show how 
 | A | e474ca15 | **6.2**, 0.4, **13.8** | 69, 63, 65 | 2.6, 3.3, 1.9 | 170, 170, 172 |
 | B | 2c8e4fa | **15.2, 27.6**, 2.9 | 158, 151, 136 | **36.9**, 2.2, 3.0 | 197, 171, 166 |
 | C | 80b0278 | **17.5**, 2.3, 3.9 | 31, 30, 30 | **5.7**, 3.4, 3.4 | 37, 29, 29 |
+| D | e474ca15 | 0.4, 0.3, 0.3 | 16, 15, 15 | 0.1, 0.1, 0.3 | 15, 15, 14 |
 
 ## The main job
 
@@ -32,12 +33,15 @@ stencil --json bench ocean --grid 10x10 --steps 600 --seed 77 --state-mib 16 --c
 | C | 762cee53 | 77 | 0.881, 0.891, 0.888 | 13.70, 13.55, 13.58 | 0.6, 0.5, 0.9 | 4.1, 3.9, 4.1 | 3.7, 3.3, 3.7 | 1.9, 1.3, 1.5 | 1.5, 1.8, 0.8 |
 | C | 80b0278 | 4242 | 0.831, 0.841, 0.817 | 14.51, 14.34, 14.77 | 0.1, 0.1, 0.1 | 3.4, 2.1, 8.4 | 7.3, 6.9, 4.4 | 3.8, 5.0, 3.9 | 2.1, 1.6, 1.4 |
 | C | 762cee53 | 4242 | 0.868, 0.872, 0.868 | 13.90, 13.83, 13.89 | 0.5, 0.5, 0.5 | 5.1, 3.1, 4.9 | 4.0, 4.6, 4.3 | 1.5, 2.4, 1.5 | 2.0, 2.0, 1.9 |
+| D | e474ca15 | 4242 | 0.808, 0.879, 0.870 | 14.94, 13.72, 13.86 | 1.7, 0.5, 0.4 | 7.0, 5.7, 4.4 | 3.4, 2.5, 4.3 | 4.1, 2.4, 2.5 | 2.8, 0.8, 1.2 |
+| D | 762cee53 | 4242 | 0.876, 0.878, 0.889 | 13.77, 13.74, 13.57 | 0.5, 0.5, 0.4 | 4.0, 4.5, 3.6 | 4.6, 3.4, 4.2 | 1.6, 1.8, 2.4 | 1.5, 1.7, 0.4 |
 
 The first nine or more digits of every digest were compared with the reference run's, and matched: `17a236368` for seed 77, `600a03e29` on automatic tiles, and `2a198c763` for seed 4242.
 Each run saved two checkpoints, but those of 2c8e4fa's second turn saved three, and 80b0278 does not say.
 
 - **With the default cap, one run of six reached 0.90 with seed 77, and none did with seed 4242.**
 - Most of the gain over 2c8e4fa wins back what that commit had lost. The gain over 80b0278 is 2 to 7%.
+- **With seed 4242, simulating placements shows no clear gain.** e474ca15 does not simulate them. Its median is 0.870 against 0.878, and its one poor run was the first on its host.
 - Automatic tiles are slower than fixed ones. Their worse runs are those that waited longer for grants.
 - Three runs have a negative share for longer tasks, although a task spins for at least its declared time. So the account can miss some task time. We did not find why. Goodput does not use the account.
 
