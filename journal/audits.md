@@ -116,7 +116,7 @@ The command was `sweep.py --seed 34201 --minutes 9`, with a development build, a
 |---|---|---|---|
 | 34203 | 4 | A driver of `coupled` that strayed on purpose was not refused, and reported three wrong values | The audit's, and not mended. It issued step 8 in place of step 6, and in this model those are the same statements. Two values are exactly NumPy's for step 6, and the third is a sum over the values and their labels |
 | 34205 | 20 | Two saves seemed to hold an earlier step, and then to lose their packs | The new check's. Each inherited a provisional checkpoint that was cut after a step's last task, and so was logged with the iteration before. A save may now inherit one whose packs fit both. Checked again, the record holds, and 71 doctored records are caught. Nobody else has checked that change |
-| 34208 | 25 | Two of three controllers restarted on old disks beside an intact one. None led in the remaining six minutes, so four jobs never ended | **Open.** The controllers said that most were on copies from before they last joined, and asked for `stencil recover`. The fault expects them to heal by themselves. We did not establish whether the copies were really that old |
+| 34208 | 25 | Two of three controllers restarted on old disks beside an intact one. None led in the remaining six minutes, so four jobs never ended | **Open.** The controllers said that most were on copies from before they last joined, and asked for `stencil recover`. The fault expects them to heal by themselves. Both had joined again on empty disks three minutes earlier, so this is probably [the documented wait](../docs/promises.md#waits). But the record does not say when the copies were taken |
 
 A trial of one minute before the sweep, seed 34051 on e9be320f, had 33 faults and **one break of promise 51, which is open**. A worker died of SIGKILL unharmed, 3.05 s after its Python job was cancelled, and the job that had just been given it rolled back at iteration 0.
 We infer that the worker ended itself since a task had outlasted its job (`backstop.rs`). Its log has no such warning, but that is written in the background and the kill follows at once. We do not know what held the task.
