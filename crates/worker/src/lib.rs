@@ -12,3 +12,9 @@ pub use engine::fuzzing;
 pub use engine::{Action, Core, Engine, Restored, ShardData, TaskKind};
 pub use runtime::{Config, StartError, TaskObserver, serve};
 pub use stall_meter::StallMeter;
+
+/// Whether an experimental rule is on.
+pub(crate) fn rule(bit: u32) -> bool {
+    static RULES: std::sync::OnceLock<u32> = std::sync::OnceLock::new();
+    *RULES.get_or_init(|| std::env::var("RULES").map_or(0, |it| it.parse().unwrap())) & bit != 0
+}

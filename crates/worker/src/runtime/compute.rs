@@ -164,7 +164,8 @@ impl Thread<'_> {
         let (shared, signals) = (self.shared, &self.shared.board.signals);
         let mut now = Instant::now();
         self.spin_policy.begin(now, shared.tight_task_ended());
-        let (mut looked, mut left_since) = (now, None);
+        let delay = Duration::from_micros(if crate::rule(4) { 40 } else { 0 });
+        let (mut looked, mut left_since) = (now + delay, None);
         loop {
             let has_mail = shared.has_peers() && shared.receive(&mut self.unflushed);
             let mut reach = (has_mail || signals.queued(self.index) > 0).then_some(Reach::Usual);

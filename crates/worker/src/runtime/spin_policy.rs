@@ -54,10 +54,11 @@ impl SpinPolicy {
 
     /// Whether the core should stay awake a little longer.
     pub fn goes_on(&mut self, now: Instant, is_resting: bool) -> bool {
-        if is_resting && now - self.began >= LENGTH_RESTING {
+        if is_resting && !crate::rule(1) && now - self.began >= LENGTH_RESTING {
             return false;
         }
-        let is_alert = self.alert_until.is_some_and(|until| now < until);
+        let is_alert = self.alert_until.is_some_and(|until| now < until)
+            || (crate::rule(1) && now - self.began < ALERT);
         if !is_alert && self.is_relaxed {
             return false;
         }
@@ -65,7 +66,7 @@ impl SpinPolicy {
             self.length = (self.length * 5 / 4 + LENGTH_STEP).min(LENGTH_MAX);
             return false;
         }
-        if now - self.offered >= OFFER_INTERVAL {
+        if now - self.offered >= OFFER_INTERVAL && !crate::rule(2) {
             std::thread::yield_now();
             self.offered = Instant::now();
             if !is_alert && self.offered - now >= OFFER_TAKEN {

@@ -106,7 +106,7 @@ impl Board {
         slot.uncounted_busy += elapsed;
         slot.partition = Some(partition);
         if core.kernel().is_some() {
-            slot.core = if core.runs_long_tasks() { core.index() } else { slot.home };
+            slot.core = if (core.runs_long_tasks() && !crate::rule(8)) || crate::rule(16) { core.index() } else { slot.home };
         }
         (0..launches).for_each(|_| walker.pass(slot));
         // A partition that has just added to a reduction does not go depth first. The other
@@ -126,7 +126,7 @@ impl Board {
                     || reach == Reach::Any
                     || signals.status(other) != Status::Spinning)
         });
-        if core.runs_long_tasks() {
+        if core.runs_long_tasks() && !(crate::rule(8) && signals.queued(own) > 0) {
             in_reach.min_by_key(|&other| signals.urgency(other))
         } else if signals.queued(own) > 0 {
             Some(own)
