@@ -33,15 +33,13 @@ impl Vitals {
         Self { worker, family, samples, stopped, memory }
     }
 
-    /// Takes a sample. Returns the descendant that has been stopped for longest while tasks ran,
-    /// and for how many samples.
+    /// Takes a sample. Returns the descendant that has been stopped for longest, and for how many
+    /// samples. A worker also waits for its descendants outside any task, as when it saves them.
     pub fn sample(&mut self, runs_tasks: bool) -> Option<(u32, u64)> {
-        if self.family.is_empty()
-            || (runs_tasks && self.samples.is_multiple_of(SAMPLES_PER_LISTING))
-        {
+        if self.samples.is_multiple_of(SAMPLES_PER_LISTING) {
             self.family = family::members(self.worker);
         }
-        self.samples += u64::from(runs_tasks);
+        self.samples += 1;
         let bytes: u64 = self.family.iter().filter_map(|&pid| family::private_bytes(pid)).sum();
         let is_short = oom::available_and_total().is_some_and(|(available, total)| {
             available < total / SHORT_DIVISOR && bytes > total / HOLDER_DIVISOR
@@ -49,7 +47,7 @@ impl Vitals {
         self.memory.add(bytes, runs_tasks, is_short);
 
         let before = std::mem::take(&mut self.stopped);
-        for &pid in self.family.iter().skip(1).filter(|_| runs_tasks) {
+        for &pid in self.family.iter().skip(1) {
             let Some(cpu) = family::stopped_at(pid) else { continue };
             let same = before.get(&pid).filter(|(earlier, _)| *earlier == cpu);
             self.stopped.insert(pid, (cpu, same.map_or(0, |(_, samples)| samples + 1)));
