@@ -4,6 +4,7 @@
 //! Its attempts outrank all earlier ones, so a resume is a rollback.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::symlink;
@@ -12,10 +13,12 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 
 use crate::store::{Period, Store, entries, is_there, make_folder, number_for, sync, unless};
+use crate::variables;
 
 /// An attempt's number has its job's generation above this many bits.
 const ATTEMPT_BITS: u32 = u32::BITS;
 
+/// How many jobs entered the store before that of this attempt.
 pub fn generation_of(attempt: u64) -> u64 {
     attempt >> ATTEMPT_BITS
 }
@@ -23,6 +26,16 @@ pub fn generation_of(attempt: u64) -> u64 {
 /// Enters `job` in the store of the job `first`, from which it descends, or else makes its own.
 /// Nothing else makes one, so a process that wakes after the job has ended can change no file.
 pub fn prepare(working_directory: &Path, first: u64, job: u64) -> Result<()> {
+    prepare_with(working_directory, first, job, &[])
+}
+
+/// The same, for a job whose ranks are given [`variables`].
+pub fn prepare_with(
+    working_directory: &Path,
+    first: u64,
+    job: u64,
+    given: &[(OsString, OsString)],
+) -> Result<()> {
     let root = Store::find(working_directory, first, 0)?.root;
     if job == first {
         make_folder(&root)?;
@@ -37,7 +50,10 @@ pub fn prepare(working_directory: &Path, first: u64, job: u64) -> Result<()> {
         root.display()
     );
     for place in (0_u32..).map(|generation| root.join(format!("job-{generation}"))) {
-        unless(ErrorKind::AlreadyExists, symlink(job.to_string(), &place))?;
+        if !is_there(&place) {
+            variables::keep(&root, first, job, given)?;
+            unless(ErrorKind::AlreadyExists, symlink(job.to_string(), &place))?;
+        }
         if place.read_link()? == job.to_string() {
             break;
         }

@@ -24,22 +24,29 @@ mod inputs;
 mod merging;
 #[cfg(target_arch = "x86_64")]
 mod names;
+mod notes;
 mod outputs;
+mod plan;
 mod recorder;
 mod stage;
 mod store;
+mod sums;
 #[cfg(target_arch = "x86_64")]
 mod system_call;
 #[cfg(target_arch = "x86_64")]
 mod trap;
 mod undo;
+pub mod variables;
 
 use std::ops::Range;
 use std::os::fd::RawFd;
 use std::sync::{Mutex, MutexGuard};
 
-pub use exports::{check_descent, forget, note_needs, number_attempt, prepare};
+pub use exports::{
+    check_descent, forget, generation_of, note_needs, number_attempt, prepare, prepare_with,
+};
 pub use merging::prune;
+pub use plan::would_put_back;
 pub use recorder::Recorder;
 pub use undo::roll_back;
 

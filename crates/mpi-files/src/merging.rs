@@ -15,11 +15,9 @@ use crate::exports;
 use crate::outputs::Outputs;
 use crate::stage::Stage;
 use crate::store::{
-    Original, Period, Store, entries, is_there, place_of_file, read_note, shared_part, sync, unless,
+    MERGED, Original, Period, Store, entries, is_there, place_of_file, read_note, shared_part,
+    sync, unless,
 };
-
-/// A period with this entry can be undone only as a whole.
-pub const MERGED: &str = "merged";
 
 /// Drops what was kept for the epochs that the driver has [released](crate::note_needs).
 pub fn prune(working_directory: &Path, job: u64, attempt: u64) -> Result<()> {
@@ -55,7 +53,7 @@ pub fn drop_undone(store: &Store) -> Result<()> {
 }
 
 /// The stores in which this machine finds a part of the period.
-fn roots_of(store: &Store, period: Period) -> io::Result<Vec<PathBuf>> {
+pub fn roots_of(store: &Store, period: Period) -> io::Result<Vec<PathBuf>> {
     let links = entries(&period.folder(&store.root), "part")?;
     let others = links.iter().filter_map(|it| Some(shared_part(&it.1).ok()?.parent()?.into()));
     Ok(others.chain([store.root.clone()]).collect())
@@ -86,7 +84,8 @@ fn carry_blocks(store: &Store, period: Period, earlier: &[Period]) -> io::Result
     let Some(&last) = earlier.last() else { return Ok(()) };
     for root in roots_of(store, period)? {
         let (from, to) = (period.folder(&root), store.gated(&store.make_part(last, &root)?));
-        for ([inode, ..], place) in [entries(&from, "block")?, entries(&from, "writer")?].concat() {
+        let [blocks, sums, writers] = ["block", "sum", "writer"].map(|kind| entries(&from, kind));
+        for ([inode, ..], place) in [blocks?, sums?, writers?].concat() {
             if earlier.iter().any(|it| is_there(&place_of_file(&it.folder(&root), inode))) {
                 carry(&place, &to)?;
             }

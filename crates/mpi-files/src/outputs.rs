@@ -13,7 +13,7 @@ use stencil_paths::Versions;
 use stencil_paths::stores::is_in_folder;
 
 use crate::inputs;
-use crate::store::entries;
+use crate::store::{entries, is_there};
 
 const NAMED_MAX: usize = 5;
 
@@ -28,8 +28,7 @@ pub struct Outputs(BTreeMap<std::ffi::OsString, (Moment, Vec<Version>)>);
 impl Outputs {
     pub fn survey(paths: impl IntoIterator<Item = PathBuf>, moment: Moment) -> Self {
         let look = |path: PathBuf| {
-            // If its folder has become a link, then it leads to a file that has another path.
-            let found = if is_in_folder(&path) { version(&path) } else { Version::Absent };
+            let found = version_at(&path);
             (path.into(), (moment, vec![found]))
         };
         Self(paths.into_iter().map(look).collect())
@@ -67,30 +66,50 @@ impl Outputs {
         file.sync_all()
     }
 
-    /// Fails, with their names, if any of the `chosen` paths is not as the ranks left it.
-    pub fn check(&self, chosen: impl Fn(&Path) -> bool) -> Result<()> {
-        let paths = self.0.iter().map(|(path, seen)| (Path::new(path), &seen.1));
-        let describe = |(path, seen): (&Path, &Vec<_>)| match version(path) {
-            found if seen.contains(&found) => None,
-            Version::Absent => Some(format!("`{}` is missing", path.display())),
-            _ => Some(format!("`{}` has changed", path.display())),
-        };
-        let mut faults = Vec::from_iter(paths.filter(|it| chosen(it.0)).filter_map(describe));
-        if faults.len() > NAMED_MAX {
-            let others = faults.drain(NAMED_MAX..).count();
-            faults.push(format!("and {others} more"));
-        }
-        ensure!(
-            faults.is_empty(),
-            "the files that the job had written by its export are not as it left them: {}. Put \
-             them back, with their times, and resume again",
-            faults.join(", ")
-        );
-        Ok(())
+    pub fn iter(&self) -> impl Iterator<Item = (&Path, &[Version])> {
+        self.0.iter().map(|(path, seen)| (Path::new(path), &seen.1[..]))
+    }
+
+    pub fn versions(&self, path: &Path) -> Option<&[Version]> {
+        self.0.get(path.as_os_str()).map(|it| &it.1[..])
+    }
+
+    /// The epoch after which ranks saw those versions.
+    pub fn seen_after(&self, path: &Path) -> Option<u64> {
+        self.0.get(path.as_os_str()).map(|it| it.0.0)
     }
 }
 
-fn version(path: &Path) -> Version {
+/// Fails, with their names, if there are any outputs that are not as the ranks left them.
+pub fn refuse(faults: Vec<PathBuf>) -> Result<()> {
+    let describe = |path: &PathBuf| match is_there(path) {
+        false => format!("`{}` is missing", path.display()),
+        true => format!("`{}` has changed", path.display()),
+    };
+    ensure!(
+        faults.is_empty(),
+        "the files that the job had written by its export are not as it left them: {}. Put them \
+         back, with their times, and resume again",
+        join(faults.iter().map(describe).collect())
+    );
+    Ok(())
+}
+
+pub fn join(mut faults: Vec<String>) -> String {
+    if faults.len() > NAMED_MAX {
+        let others = faults.drain(NAMED_MAX..).count();
+        faults.push(format!("and {others} more"));
+    }
+    faults.join(", ")
+}
+
+/// The version at a resolved path. If its folder has become a link, then it leads to a file that has
+/// another path.
+pub fn version_at(path: &Path) -> Version {
+    if is_in_folder(path) { version(path) } else { Version::Absent }
+}
+
+pub fn version(path: &Path) -> Version {
     let of_link = path.read_link().and_then(|it| Versions::hash(it.as_os_str().as_bytes()));
     of_link.unwrap_or_else(|_| match path.is_dir() {
         true => Version::Folder,

@@ -17,6 +17,7 @@ use crate::stage::{self, Stage};
 use crate::store::{
     self, BLOCK_BYTES, KeptFile, Original, Period, Store, if_there, is_there, sync, unless,
 };
+use crate::sums::{Blocks, Remembered};
 
 /// A file to which this process has written in the present period.
 #[derive(Default)]
@@ -26,6 +27,8 @@ struct Written {
     /// No rollback needs the bytes from here on.
     kept_len: u64,
     kept_blocks: BTreeSet<u64>,
+    /// Its path and its hashes, if it is long and this process has noted its checksum.
+    hashed: Option<(PathBuf, Blocks)>,
 }
 
 /// What this process has already done in one period.
@@ -47,6 +50,7 @@ pub struct Recorder {
     /// Whether `progress` is known to be of this epoch's period.
     is_current: bool,
     versions: Versions,
+    hashes: Remembered,
     /// The paths that it has changed since it was last saved.
     changed: BTreeSet<PathBuf>,
     /// The files that were open then.
@@ -67,6 +71,7 @@ impl Recorder {
             progress: None,
             is_current: false,
             versions: Versions::default(),
+            hashes: Remembered::default(),
             changed: BTreeSet::new(),
             held: Vec::new(),
             saved_period: 0,
@@ -113,8 +118,36 @@ impl Recorder {
             outputs.write(&folder.join(format!("outputs-{}", self.rank)))?;
             sync(&folder)?;
         }
+        if open_files.is_some() {
+            self.remember_hashes(epoch)?;
+        }
         (self.epoch, self.is_current, self.saved_period) = (None, false, epoch + 1);
-        self.store.begin_period(self.saved_period)?;
+        self.note_held(self.store.begin_period(self.saved_period)?)
+    }
+
+    /// No rank may be running.
+    fn remember_hashes(&mut self, epoch: u64) -> Result<()> {
+        self.hashes.drop_old(epoch);
+        for ((_, inode), written) in std::mem::take(&mut self.progress()?.written) {
+            if let Some((path, mut blocks)) = written.hashed
+                && path.metadata().is_ok_and(|it| it.ino() == inode)
+            {
+                let overwritten = store::entries(&written.folder, "block")?;
+                for ([_, index, _], _) in overwritten.iter().filter(|it| it.0[0] == inode) {
+                    blocks.0.remove(index);
+                }
+                self.hashes.insert(path, blocks, epoch)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets a resume check the open inputs before it undoes anything.
+    fn note_held(&self, period: Period) -> Result<()> {
+        let folder = period.folder(&self.store.root);
+        for (path, version) in self.held.iter().filter(|it| !matches!(it.1, Version::File { .. })) {
+            self.store.note(&store::place_of_note(&folder, "held", path), path, version)?;
+        }
         Ok(())
     }
 
@@ -122,14 +155,15 @@ impl Recorder {
     pub fn resume(&mut self, job: u64, attempt: u64) -> Result<()> {
         let store = Store::find(&self.working_directory, job, attempt)?;
         store.check_gate()?;
-        let latest = store.periods(u64::MAX)?.due[0].epoch;
+        let latest = store.periods(u64::MAX)?.due[0];
         ensure!(
-            latest >= self.saved_period,
+            latest.epoch >= self.saved_period,
             "the ranks' files have been put back to an earlier checkpoint"
         );
         (self.store, self.versions) = (store, Versions::default());
         (self.progress, self.is_current) = (None, false);
-        self.held.iter().try_for_each(|(path, version)| inputs::check(path, *version))
+        self.held.iter().try_for_each(|(path, version)| inputs::check(path, *version))?;
+        self.note_held(latest)
     }
 
     pub(crate) fn store(&self) -> &Store {
@@ -184,13 +218,12 @@ impl Recorder {
 
     fn keep(&self, folder: &Path, path: &Path, status: Option<Metadata>) -> io::Result<Original> {
         let Some(status) = status else { return Ok(Original::Absent) };
-        let (inode, len, mode) = (status.ino(), status.len(), status.mode());
         if status.is_dir() {
-            return Ok(Original::Folder { mode });
+            return Ok(Original::Folder { mode: status.mode() });
         }
-        let kept = self.store.gated(&store::place_of_file(folder, inode));
+        let kept = self.store.gated(&store::place_of_file(folder, status.ino()));
         unless(ErrorKind::AlreadyExists, fs::hard_link(path, kept))?;
-        Ok(Original::File(KeptFile { inode, len, mode, modified: status.modified()? }))
+        KeptFile::of(&status).map(Original::File)
     }
 
     /// Keeps a file's length, and its `bytes`, before they change. `handle` is any path to it, such
@@ -206,7 +239,7 @@ impl Recorder {
             self.progress()?.written.extend(written.map(|it| (identity, it)));
         }
         let written = self.progress.as_mut().and_then(|it| it.written.get_mut(&identity));
-        let Written { folder, kept_len, kept_blocks } = written.expect("it is there now");
+        let Written { folder, kept_len, kept_blocks, .. } = written.expect("it is there now");
         let (end, known) = (bytes.end.min(*kept_len), kept_blocks.len());
         if bytes.start >= end {
             return Ok(());
@@ -247,14 +280,39 @@ impl Recorder {
         if status.nlink() > (links + usize::from(has_name)) as u64 {
             check_has_no_other_name(handle, &folder, has_name)?;
         }
-        let kept_len = match original {
-            Some(Original::File(it)) if it.inode == inode => Some(it.len),
-            _ => (links > 0).then_some(status.len()),
+        let kept = match original {
+            Some(Original::File(it)) if it.inode == inode => Some(it),
+            _ => (links > 0).then(|| KeptFile::of(&status)).transpose()?,
         };
-        kept_len.map(|_| self.store.note_writer(&folder, inode)).transpose()?;
+        let mut written = Written { folder, ..Written::default() };
+        if let Some(kept) = kept {
+            let blocks = self.note_sum(&written.folder, &path, handle, kept)?;
+            (written.kept_len, written.hashed) = (kept.len, blocks.map(|it| (path, it)));
+            self.store.note_writer(&written.folder, inode)?;
+        }
         // What it has found holds only if no rollback had begun.
         self.store.check_gate()?;
-        Ok(Some(Written { folder, kept_len: kept_len.unwrap_or(0), ..Written::default() }))
+        Ok(Some(written))
+    }
+
+    /// Notes the checksum of a kept file, unless another rank has. Whichever is first has read the
+    /// file before any wrote to it. Files from before the job are not read.
+    fn note_sum(
+        &mut self,
+        folder: &Path,
+        path: &Path,
+        handle: &Path,
+        kept: KeptFile,
+    ) -> Result<Option<Blocks>> {
+        let (place, mut blocks) =
+            (folder.join(format!("sum-{}", kept.inode)), self.hashes.take(path, kept));
+        if is_there(&place) {
+            return Ok(None);
+        }
+        let is_first_period = self.progress()?.period.epoch == 0;
+        let sum = (!is_first_period).then(|| blocks.complete(handle, kept.len)).transpose()?;
+        self.store.note(&place, path, sum)?;
+        Ok((kept.len > BLOCK_BYTES).then_some(blocks))
     }
 
     /// Finds the present period, at the first use of a file in each epoch.

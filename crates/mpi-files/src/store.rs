@@ -3,6 +3,7 @@
 //! ```text
 //! .stencil-ranks-JOB/
 //!     job-GENERATION                 the id of JOB, or of a job that descends from it
+//!     variables-ID                   the environment variables that its driver gave that job
 //!     resumed-GENERATION-EPOCH       that job began from an export of this epoch
 //!     saved-GENERATION-EPOCH         it needs no earlier epoch, but for its exports
 //!     export-SERIES-EPOCH            an export needs this epoch
@@ -14,8 +15,10 @@
 //!     period-ATTEMPT-EPOCH/          attempts count from 1 here
 //!         name-HASH                  a note of what a path led to when the period began
 //!         input-HASH                 a note of the version of a file that was read
+//!         held-HASH                  the same for one that was open when the period began
 //!         file-INODE                 a hard link, which keeps a file that loses its name
 //!         block-INODE-INDEX          a part of that file, as it was
+//!         sum-INODE                  a note of the checksum that all of it had
 //!         writer-INODE-MACHINE-PID   a process that can write to that file without passing the gate
 //!         copy-INODE-ATTEMPT         the file by which a rollback has replaced that one
 //!         outputs-RANK               what a rank had written, as it was at the period's end
@@ -29,19 +32,22 @@ use std::fs::{self, DirBuilder, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, symlink};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use stencil_model::files::Version;
 use stencil_paths::Gate;
 pub use stencil_paths::stores::{entries, if_there, unless};
 use stencil_paths::stores::{is_trusted, name_for, outermost};
 
 pub const PREFIX: &str = ".stencil-ranks-";
 pub const BLOCK_BYTES: u64 = 1 << 20;
-pub const TOO_FAR: &str = "the ranks' files can no longer be put back so far; if this is a copy of \
+/// A period with this entry can be undone only as a whole.
+pub const MERGED: &str = "merged";
+const TOO_FAR: &str = "the ranks' files can no longer be put back so far; if this is a copy of \
     an export that a later one has replaced, resume from that one";
 
 /// What a path led to.
@@ -61,6 +67,19 @@ pub struct KeptFile {
     pub len: u64,
     pub mode: u32,
     pub modified: std::time::SystemTime,
+}
+
+impl KeptFile {
+    pub fn of(status: &fs::Metadata) -> io::Result<Self> {
+        let (inode, len, mode) = (status.ino(), status.len(), status.mode());
+        Ok(Self { inode, len, mode, modified: status.modified()? })
+    }
+
+    /// Its length and its time.
+    pub fn version(self) -> Version {
+        let since = self.modified.duration_since(std::time::UNIX_EPOCH).unwrap_or_default();
+        Version::Large { len: self.len, modified_ns: since.as_nanos() as i64 }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,14 +137,22 @@ impl Store {
         format!("this attempt is over, or not all machines share `{}`", self.root.display())
     }
 
+    fn gates(&self) -> Result<Vec<([u64; 3], PathBuf)>> {
+        entries(&self.root, "gate").with_context(|| self.why_closed())
+    }
+
+    /// The last attempt to have [taken over](Self::take_over).
+    pub fn latest_attempt(&self) -> Result<Option<u64>> {
+        Ok(self.gates()?.last().map(|it| it.0[0]))
+    }
+
     /// Opens this attempt's gate and closes the earlier ones, unless a later attempt has begun.
     pub fn take_over(&self) -> Result<()> {
-        let gates = || entries(&self.root, "gate").with_context(|| self.why_closed());
-        let is_latest = || anyhow::Ok(gates()?.iter().all(|it| it.0[0] <= self.attempt));
+        let is_latest = || anyhow::Ok(self.latest_attempt()? <= Some(self.attempt));
         ensure!(is_latest()?, self.why_closed());
         self.gate().open()?;
         ensure!(is_latest()?, self.why_closed());
-        for (_, gate) in gates()?.into_iter().filter(|it| it.0[0] < self.attempt) {
+        for (_, gate) in self.gates()?.into_iter().filter(|it| it.0[0] < self.attempt) {
             Gate::at(gate).close()?;
         }
         Ok(())
@@ -148,6 +175,14 @@ impl Store {
         let due =
             earlier.split_off(earlier.iter().rposition(|it| it.epoch <= epoch).context(TOO_FAR)?);
         Ok(Periods { undone, earlier, due })
+    }
+
+    /// The same, unless the files can no longer be put back to that very epoch.
+    pub fn periods_back_to(&self, epoch: u64) -> Result<Periods> {
+        let periods = self.periods(epoch)?;
+        let is_merged = is_there(&periods.due[0].folder(&self.root).join(MERGED));
+        ensure!(periods.due[0].epoch == epoch || !is_merged, TOO_FAR);
+        Ok(periods)
     }
 
     pub fn begin_period(&self, epoch: u64) -> io::Result<Period> {
@@ -230,6 +265,12 @@ pub fn shared_part(link: &Path) -> Result<PathBuf> {
         part.ancestors().nth(2).unwrap_or(&part).display()
     );
     Ok(part)
+}
+
+/// A period's folders on all file systems.
+pub fn parts(folder: &Path) -> Result<Vec<PathBuf>> {
+    let others = entries(folder, "part")?.into_iter().map(|it| shared_part(&it.1));
+    others.chain([Ok(folder.into())]).collect()
 }
 
 pub fn read_note<T: DeserializeOwned>(place: &Path) -> Result<Option<(PathBuf, T)>> {

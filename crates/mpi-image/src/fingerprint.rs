@@ -105,8 +105,21 @@ pub struct Fingerprint {
 impl Fingerprint {
     /// Names the first thing that this machine lacks.
     pub fn check_machine(&self) -> Result<(), String> {
+        self.check_machine_except(|_| false).map(drop)
+    }
+
+    /// The same, but a file may differ if it `will_change` before the image is restored. Returns
+    /// whether none differs.
+    pub fn check_machine_except(
+        &self,
+        will_change: impl Fn(&Path) -> bool,
+    ) -> Result<bool, String> {
         self.processor.check().map_err(sentence)?;
-        self.files.iter().try_for_each(|it| it.open().map(drop)).map_err(sentence)
+        let differing = Vec::from_iter(self.files.iter().filter(|it| it.open().is_err()));
+        // The second look is for a file that has been put back since the first.
+        let mut others = differing.iter().filter(|it| !will_change(it.path.as_ref()));
+        others.try_for_each(|it| it.open().map(drop)).map_err(sentence)?;
+        Ok(differing.is_empty())
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use stencil_client::protocol::client::{JobSpec, Refusal};
 use stencil_client::{Cluster, DriverState, Job, Launch, Result};
 use stencil_model::{Dtype, Edge, Edit, Grid, Layout, PartitionId, Reduce, Topology};
+use stencil_mpi_files as files;
 
 use crate::exports::ExportWatch;
 use crate::{Program, kernel, output, pace};
@@ -16,7 +17,7 @@ pub fn drive(job: &mut Job, program: &Program, cluster: &Cluster, spec: &JobSpec
     declare_ranks(job, program.ranks)?;
     let images = job.field("images", Layout::List(Dtype::U8))?;
     let printed = job.field("printed", Layout::List(Dtype::U8))?;
-    // A rank takes its environment from its image, so a later driver's may differ.
+    // The job keeps the variables of its first driver, so a later driver's may differ.
     let identity = encode(Program { variables: Vec::new(), is_logged: false, ..program.clone() });
     let state = |budget: u64, first: u64| DriverState {
         data: identity.clone().into(),
@@ -34,11 +35,18 @@ pub fn drive(job: &mut Job, program: &Program, cluster: &Cluster, spec: &JobSpec
         };
         [budget, first] = numbers;
     }
-    if let Err(error) = stencil_mpi_files::prepare(folder, first, id) {
-        let why = format!("{error:#}");
-        job.fail(&why);
-        return Err(Refusal::Invalid(why).into());
-    }
+    let prepared = files::prepare_with(folder, first, id, &program.variables);
+    // The log of a job that an earlier release began has its variables, and no phase of checks.
+    let has_old_log = match prepared.and_then(|()| files::variables::read(folder, first, id)) {
+        Ok(variables) => variables.is_none(),
+        Err(error) => {
+            let why = format!("{error:#}");
+            job.fail(&why);
+            return Err(Refusal::Invalid(why).into());
+        }
+    };
+    let variables = if has_old_log { program.variables.clone() } else { Vec::new() };
+    let program = Program { variables, ..program.clone() };
     let checkpoint_every = spec.checkpoint_every_ms.map(Duration::from_millis);
     let mut exports = ExportWatch::new(cluster, &spec.name, checkpoint_every);
     let kernel = job.builtin_with(kernel::NAME, encode((program, first)))?;
@@ -47,8 +55,12 @@ pub fn drive(job: &mut Job, program: &Program, cluster: &Cluster, spec: &JobSpec
     loop {
         let (began, is_repeat) = (Instant::now(), job.is_catching_up());
         // Each phase takes a reduced value of the one before, which makes a barrier.
-        let started = job.launch(&phase(kernel::START))?[0];
-        let opened = job.launch(&phase(kernel::OPEN).param(started))?[0];
+        let mut undo = phase(kernel::UNDO);
+        if !has_old_log {
+            undo = undo.param(job.launch(&phase(kernel::CHECK))?[0]);
+        }
+        let undone = job.launch(&undo)?[0];
+        let opened = job.launch(&phase(kernel::OPEN).param(undone))?[0];
         let run = phase(kernel::RUN).param(budget).param(opened);
         let has_ended = job.launch(&run.overwrites(printed).reduce(Reduce::Sum))?[0];
         job.end_iteration()?;
@@ -57,7 +69,7 @@ pub fn drive(job: &mut Job, program: &Program, cluster: &Cluster, spec: &JobSpec
             let knows_exports = exports.update(folder, first, id);
             job.finish()?;
             if knows_exports {
-                stencil_mpi_files::forget(folder, first);
+                files::forget(folder, first);
             }
             return Ok(());
         }

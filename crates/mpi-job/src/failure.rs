@@ -50,6 +50,11 @@ impl Failure {
         }
     }
 
+    /// That of an image which cannot be restored here, for this reason.
+    pub fn of_unlike_machine(why: String) -> Self {
+        Self { message: format!("what a rank's image needs ({why})"), cause: Cause::UnlikeMachine }
+    }
+
     /// The error of the rank's task. A kill ends the worker instead, which rolls the job back.
     pub fn on_worker(self) -> KernelError {
         match self.cause {

@@ -13,6 +13,7 @@ use stencil_model::{
     Buffer, FieldId, Iteration, Kernel, KernelError, PartitionId, Registry, ResidentKernel, Task,
 };
 use stencil_mpi_files as files;
+use stencil_mpi_image::Fingerprint;
 use stencil_mpi_rank::shared::{Order, Round};
 
 use crate::failure::Failure;
@@ -22,11 +23,13 @@ use crate::relay::{Location, Relay};
 use crate::{output, spawn};
 
 /// The kernel's name. Each launch writes the field of images, and its first parameter is one of the
-/// three phases below. No task of a phase may begin until all those of the one before have ended.
+/// four phases below. No task of a phase may begin until all those of the one before have ended.
 pub const NAME: &str = "mpi";
-/// Starts the processes that are missing, and undoes what lost attempts did to files.
-pub const START: u64 = 0;
-/// Has the new processes open their files.
+/// Finds out whether the ranks that have no process can be restored here, and changes no file.
+pub const CHECK: u64 = 3;
+/// Undoes what lost attempts did to files.
+pub const UNDO: u64 = 0;
+/// Starts the processes that are missing, and has them open their files.
 pub const OPEN: u64 = 1;
 /// Runs the ranks, with the second parameter as their budget. It writes what they print to a second
 /// field, and reduces whether they have ended and a hash of what they have sent.
@@ -72,6 +75,11 @@ struct Rank {
     process: Arc<SharedProcess>,
 }
 
+/// The attempt that saved the task's rank, and its image. A rank that has never run has neither.
+fn stored_in<'a>(task: &'a Task<'_>) -> Option<(u64, &'a [u8])> {
+    task.writes[0].split_first_chunk().map(|(attempt, image)| (u64::from_ne_bytes(*attempt), image))
+}
+
 impl Resident for Rank {
     fn field(&self) -> FieldId {
         self.field
@@ -110,41 +118,82 @@ impl Ranks {
         Ok(*self.attempt.get_or_init(|| number))
     }
 
-    /// Gives the task's partition a process, unless it has one. Rank 0's also sees to the files.
-    fn start(
-        &self,
-        task: &mut Task<'_>,
-        attempt: u64,
-        resident: &mut Option<Box<dyn Resident>>,
-    ) -> Result<(), Failure> {
-        if resident.is_none() {
-            *resident = Some(Box::new(self.restore(task, attempt)?));
-        }
-        if task.partition.0 == 0 {
-            files::prune(self.folder(), self.first_job, attempt)?;
+    fn start(&self, id: u32, image: &[u8], lineage: &Lineage) -> Result<Process, Failure> {
+        let variables = files::variables::read(self.folder(), self.first_job, lineage.job)?;
+        Process::start(&self.host, id, image, &variables.unwrap_or_default())
+    }
+
+    /// Checks the image of a rank that an earlier attempt saved.
+    fn check(&self, task: &Task<'_>, attempt: u64, lineage: &Lineage) -> Result<(), Failure> {
+        let stored = stored_in(task).filter(|it| it.0 != attempt && !it.1.is_empty());
+        let Some((saved_by, image)) = stored else { return Ok(()) };
+        // If the store cannot tell, then the rollback fails, and says why.
+        let will_change = |path: &Path| {
+            files::would_put_back(self.folder(), self.first_job, task.iteration.0, path)
+                .unwrap_or(true)
+        };
+        let can_be_tried = Fingerprint::of_image(image)?
+            .check_machine_except(will_change)
+            .map_err(Failure::of_unlike_machine)?;
+        // Another cluster may differ in ways that only a restore shows.
+        if can_be_tried && files::generation_of(saved_by) != files::generation_of(attempt) {
+            self.start(task.partition.0, image, lineage)?;
         }
         Ok(())
     }
 
-    /// Starts the task's rank from its field. Unless it has only moved, rank 0 first puts the files
-    /// back as they were when it was saved.
-    fn restore(&self, task: &mut Task<'_>, attempt: u64) -> Result<Rank, Failure> {
-        let (id, host, stored) =
-            (task.partition.0, &self.host, std::mem::take(&mut task.writes[0]));
-        let saved_by = stored.get(..size_of::<u64>()).map(bytemuck::pod_read_unaligned);
-        if id == 0 && saved_by != Some(attempt) {
-            let (folder, epoch) = (self.folder(), task.iteration.0);
+    /// Rank 0's part in [`UNDO`]. Unless that rank has a process or has only moved, this puts the
+    /// files back as they were when it was saved.
+    fn undo(&self, task: &Task<'_>, attempt: u64, has_process: bool) -> Result<(), Failure> {
+        let (folder, epoch, saved_by) =
+            (self.folder(), task.iteration.0, stored_in(task).map(|it| it.0));
+        if !has_process && saved_by != Some(attempt) {
             files::check_descent(folder, self.first_job, saved_by.unwrap_or(attempt), epoch)?;
             // The files of a rank that may be alive would have to be copied.
             spawn::after_kills(|| ());
             files::roll_back(folder, self.first_job, attempt, epoch)?;
         }
-        let process = Arc::new(Mutex::new(match stored.get(size_of::<u64>()..) {
+        Ok(files::prune(folder, self.first_job, attempt)?)
+    }
+
+    /// Starts the task's rank from its field, and has it open its files.
+    fn restore(
+        &self,
+        task: &mut Task<'_>,
+        order: Order,
+        lineage: &Lineage,
+    ) -> Result<Rank, Failure> {
+        let id = task.partition.0;
+        let mut process = match stored_in(task).map(|it| it.1) {
             Some([]) => None,
-            image => Some(Process::start(host, id, image.unwrap_or_default())?),
-        }));
+            image => Some(self.start(id, image.unwrap_or_default(), lineage)?),
+        };
+        task.writes[0] = Buffer::default();
+        process.iter_mut().try_for_each(|it| it.open_files(order))?;
+        let process = Arc::new(Mutex::new(process));
         self.here.lock().insert(id, Arc::downgrade(&process));
-        Ok(Rank { id, field: task.launch.writes[0], attempt, host: host.clone(), process })
+        let (field, host) = (task.launch.writes[0], self.host.clone());
+        Ok(Rank { id, field, attempt: order.attempt, host, process })
+    }
+
+    fn run_rank(
+        &self,
+        task: &mut Task<'_>,
+        order: Order,
+        peers: &mut dyn Peers,
+    ) -> Result<(), KernelError> {
+        let (id, has_ended) = (task.partition.0, self.advance(task, order, peers)?);
+        if let Some(process) = &mut *self.process(id)?.lock() {
+            task.writes[1] = process.streams.take().map_err(|it| Failure::from(it).on_worker())?;
+            if self.host.program.is_logged {
+                output::show(&task.writes[1]);
+            }
+            self.host.image_bytes[id as usize].store(process.private_bytes(), Relaxed);
+        }
+        task.reductions[0].add_boolean(has_ended);
+        // A rank that had ended gives zero. The shift leaves room for the sum.
+        task.reductions[1].add_integer(self.host.segment().slot(id).hash.swap(0, Relaxed) >> 12);
+        Ok(())
     }
 
     /// Runs all this worker's ranks through the iteration, unless an earlier task of it has.
@@ -189,26 +238,16 @@ impl ResidentKernel for Ranks {
         let (job, attempt) = (self.first_job, self.attempt(lineage).map_err(Failure::on_worker)?);
         let (action, round) = (Order::RUN, Round::first(task.iteration.0));
         let order = Order { action, round, budget: 0, job, attempt };
-        let has_ended = match task.params[0].u64() {
-            START => return self.start(task, attempt, resident).map_err(Failure::on_worker),
-            OPEN => {
-                let open =
-                    |process: &mut Process| process.open_files(order).map_err(Failure::on_worker);
-                return self.process(id)?.lock().iter_mut().try_for_each(open);
+        let done = match task.params[0].u64() {
+            RUN => return self.run_rank(task, order, peers),
+            CHECK if resident.is_none() => self.check(task, attempt, lineage),
+            UNDO if id == 0 => self.undo(task, attempt, resident.is_some()),
+            OPEN if resident.is_none() => {
+                self.restore(task, order, lineage).map(|it| *resident = Some(Box::new(it)))
             }
-            _ => self.advance(task, order, peers)?,
+            _ => Ok(()),
         };
-        if let Some(process) = &mut *self.process(id)?.lock() {
-            task.writes[1] = process.streams.take().map_err(|it| Failure::from(it).on_worker())?;
-            if self.host.program.is_logged {
-                output::show(&task.writes[1]);
-            }
-            self.host.image_bytes[id as usize].store(process.private_bytes(), Relaxed);
-        }
-        task.reductions[0].add_boolean(has_ended);
-        // A rank that had ended gives zero. The shift leaves room for the sum.
-        task.reductions[1].add_integer(self.host.segment().slot(id).hash.swap(0, Relaxed) >> 12);
-        Ok(())
+        done.map_err(Failure::on_worker)
     }
 }
 

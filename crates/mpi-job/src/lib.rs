@@ -1,8 +1,8 @@
 //! Runs an MPI program as a job (`docs/mpi.md`, `journal/mpi-ranks.md`).
 //!
 //! Each rank is a process, which is the [resident](stencil_model::resident) of one partition. The
-//! [`drive`]r launches one kernel three times in each iteration. The first two give every partition a
-//! process, new or from an image. In the third, each worker's relay lets its ranks run, and carries
+//! [`drive`]r launches one kernel four times in each iteration. The first three give every partition a
+//! process, new or from an image. In the last, each worker's relay lets its ranks run, and carries
 //! their messages until all the job's ranks have stopped. So an iteration ends at a consistent cut.
 
 mod driver;

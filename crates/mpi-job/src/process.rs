@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use stencil_forensics::{family, oom};
 use stencil_model::Buffer;
+use stencil_mpi_files::variables::Variables;
 use stencil_mpi_rank::shared::{Header, IMAGE_FD, Order, Report, SEGMENT_FD, VARIABLE, VERSION};
 
 use crate::failure::{Cause, Failure};
@@ -30,19 +31,23 @@ pub struct Process {
     /// `None` once it has exited.
     child: Option<Child>,
     image: File,
-    has_opened_files: bool,
     /// The count of kills for lack of memory when it started.
     oom_kills: Option<u64>,
 }
 
 impl Process {
     /// Starts a rank from its `image`, or from the beginning if that is empty, and waits until it
-    /// can take orders.
-    pub fn start(host: &Arc<Host>, rank: u32, image: &[u8]) -> Result<Self, Failure> {
+    /// can take orders. It has the `given` variables besides its program's.
+    pub fn start(
+        host: &Arc<Host>,
+        rank: u32,
+        image: &[u8],
+        given: &Variables,
+    ) -> Result<Self, Failure> {
         let Program { ranks, command: words, folder, variables, .. } = &host.program;
         let mut command = Command::new(&words[0]);
         command.args(&words[1..]).current_dir(folder).stdin(Stdio::null());
-        command.env_remove("LD_PRELOAD").envs(variables.iter().cloned());
+        command.env_remove("LD_PRELOAD").envs(variables.iter().cloned()).envs(given);
         command.env("GFORTRAN_UNBUFFERED_PRECONNECTED", "y").env("PWD", folder);
         command.env(VARIABLE, format!("{VERSION} {rank} {ranks}"));
         stencil_mpi_image::configure(&mut command)?;
@@ -57,8 +62,7 @@ impl Process {
             )
         })?;
         let (host, child, oom_kills) = (host.clone(), Some(child), oom::kills());
-        let mut process =
-            Self { rank, streams, host, child, image: file, has_opened_files: false, oom_kills };
+        let mut process = Self { rank, streams, host, child, image: file, oom_kills };
         process.await_ready()?;
         process.image.set_len(0)?;
         Ok(process)
@@ -76,10 +80,7 @@ impl Process {
 
     /// Has a new process open its files, for the attempt that `order` names.
     pub fn open_files(&mut self, order: Order) -> Result<(), Failure> {
-        match std::mem::replace(&mut self.has_opened_files, true) {
-            true => Ok(()),
-            false => self.command(Order { action: Order::OPEN, ..order }),
-        }
+        self.command(Order { action: Order::OPEN, ..order })
     }
 
     fn command(&mut self, order: Order) -> Result<(), Failure> {
@@ -121,7 +122,7 @@ impl Process {
                 (child.wait()?, String::from_utf8_lossy(&packet[Header::BYTES..]).into_owned());
             packets.truncate(packets.len() - packet.len());
             return Err(match report {
-                Report::Unlike => Failure { message: why, cause: Cause::UnlikeMachine },
+                Report::Unlike => Failure::of_unlike_machine(why),
                 _ => self.failure(status, Some(&why)),
             });
         }

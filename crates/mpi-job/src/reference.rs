@@ -18,7 +18,8 @@ pub fn run_reference(program: Program) -> Result<(), String> {
 
 fn run(program: Program) -> Result<(), Failure> {
     let host = Arc::new(Host::new(program)?);
-    let processes = (0..host.program.ranks).map(|rank| Process::start(&host, rank, &[]));
+    let processes =
+        (0..host.program.ranks).map(|rank| Process::start(&host, rank, &[], &Default::default()));
     let mut processes = processes.collect::<Result<Vec<_>, _>>()?;
     let (round, budget, attempt) = (Round::first(0), pace::BUDGET_FIRST, Order::REFERENCE);
     let mut order = Order { action: Order::RUN, round, budget, attempt, ..Order::default() };

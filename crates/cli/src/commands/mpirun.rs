@@ -72,6 +72,12 @@ fn drive(args: &Args, program: Program, context: &Context) -> Result<()> {
              must send nothing that depends on a clock, their machine or uninitialised memory",
             place.iteration
         )),
+        stencil_client::Error::Failed(Failure::UnlikeMachines { difference, .. }) => {
+            Error::failed(format!(
+                "no machine has {difference}. Put back the program and the libraries with which \
+                 the job began, on the same kind of processor"
+            ))
+        }
         error => error.into(),
     })
 }

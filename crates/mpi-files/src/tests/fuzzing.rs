@@ -4,9 +4,9 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::symlink;
 
+use crate::notes::Notes;
 use crate::outputs::Outputs;
 use crate::store::Store;
-use crate::undo::Notes;
 
 const KINDS: [&str; 6] = ["period", "name", "input", "file", "block", "writer"];
 

@@ -1,0 +1,139 @@
+"""A resume of an MPI job gives the right files, or is refused before it has changed anything."""
+
+import os
+import shutil
+import signal
+
+import pytest
+from mpi_lab import build_loop, running
+from support import PATIENCE_S, wait_for
+
+HEADER_BYTES = 2_500_000
+BEFORE = f"""
+FILE *history = me ? 0 : fopen("history", "w"), *forcing = me ? fopen("forcing", "r") : 0;
+if (history) fprintf(history, "%{HEADER_BYTES}s", "");
+int table = open("table", O_RDONLY);
+if (me) mmap(0, 1, PROT_READ, MAP_PRIVATE, table, 0);
+close(table)"""
+EACH = r"""
+char name[30];
+sprintf(name, "restart.%d", step);
+if (history) fprintf(history, "%d\n", step), fflush(history);
+if (history && step % 20 == 0) fclose(fopen(name, "w"))"""
+
+
+@pytest.fixture
+def job(own_cluster, tmp_path):
+    for name in "forcing", "table":
+        (tmp_path / name).write_text("1")
+    build_loop(tmp_path, before=BEFORE, each=EACH)
+    with running(own_cluster, tmp_path) as job:
+        yield job
+
+
+def outputs(job):
+    found = [*job.folder.glob("history"), *job.folder.glob("restart.*")]
+    return {it.name: hash(it.read_bytes()) for it in found}
+
+
+def resume(job, export, code=0):
+    words = "--name", "resumed", "--resume-from", export, "-n", 2, "./model"
+    return job.cluster.run("mpirun", *words, cwd=job.folder, code=code)[1]
+
+
+def assert_is_refused(job, export, words):
+    before = outputs(job)
+    (job.folder / "end").touch()
+    assert words in resume(job, export, code=1)
+    assert outputs(job) == before
+
+
+def assert_is_whole(job):
+    steps = job.text("history").split()
+    assert steps and steps == [str(it) for it in range(len(steps))]
+
+
+@pytest.mark.parametrize("ending", ["end", "cancel"])
+def test_a_history_that_was_written_over_is_refused_until_it_is_put_back(job, ending):
+    export, history = job.export(), job.folder / "history"
+    job.save()
+    getattr(job, ending)()
+    shutil.copy2(history, job.folder / "archive")
+    with open(history, "r+") as file:
+        file.seek(HEADER_BYTES // 2)
+        file.write("other")
+    assert_is_refused(job, export, "/history` has changed")
+    history.unlink()
+    assert_is_refused(job, export, "/history` is missing")
+    shutil.copy2(job.folder / "archive", history)
+    resume(job, export)
+    assert_is_whole(job)
+
+
+def test_a_resume_does_not_discard_another_runs_file(job):
+    export, history = job.export(), job.folder / "history"
+    job.save()
+    job.end()
+    history.unlink()
+    history.write_text("another run's")
+    assert_is_refused(job, export, "Move those files away")
+    history.rename(job.folder / "aside")
+    resume(job, export)
+    assert_is_whole(job)
+
+
+def test_a_changed_program_or_input_is_refused_before_anything_is_undone(job):
+    early, late = job.export("early"), job.export("late")
+    job.end()
+    for name in "model", "table", "forcing":
+        original = (job.folder / name).read_bytes()
+        (job.folder / name).rename(job.folder / "aside")
+        (job.folder / name).write_bytes(original + b"more")
+        (job.folder / name).chmod(0o755)
+        assert_is_refused(job, early, f"/{name}` ")
+        (job.folder / "aside").replace(job.folder / name)
+    resume(job, late)
+    assert_is_whole(job)
+
+
+def test_a_job_can_be_retried_after_a_refused_resume(job):
+    export = job.export()
+    os.kill(wait_for(job.ranks)[0], signal.SIGBUS)
+    assert job.driver.wait(PATIENCE_S) == 128 + signal.SIGBUS
+    wait_for(lambda: not job.ranks())
+    (job.folder / "restart.0").rename(job.folder / "aside")
+    assert_is_refused(job, export, "/restart.0` is missing")
+    (job.folder / "aside").rename(job.folder / "restart.0")
+    (job.folder / "end").unlink()
+    job.cluster.run("retry", "job")
+    with running(job.cluster, job.folder) as retried:
+        retried.save()
+        retried.save()
+        retried.end()
+    assert_is_whole(job)
+
+
+MAPS_WHAT_IT_REWRITES = """
+static void *table;
+char name[30];
+sprintf(name, "station.%d", step);
+if (table) munmap(table, 4);
+MPI_Barrier(MPI_COMM_WORLD);
+for (int i = 0; i < 2 && !me; i++) {
+    int file = creat(i ? "table" : name, 0644);
+    write(file, &step, 4), close(file);
+}
+MPI_Barrier(MPI_COMM_WORLD);
+int file = open("table", O_RDONLY);
+table = mmap(0, 4, PROT_READ, MAP_PRIVATE, file, 0), close(file);
+for (int i = 0; i < 50; i++) MPI_Barrier(MPI_COMM_WORLD)"""
+
+
+def test_ranks_are_restored_only_once_their_mapped_files_are_back(own_cluster, tmp_path):
+    build_loop(tmp_path, each=MAPS_WHAT_IT_REWRITES)
+    with running(own_cluster, tmp_path) as job:
+        export = job.export()
+        wait_for((tmp_path / f"station.{len([*tmp_path.glob('station.*')]) + 20}").exists)
+        job.end()
+    resume(job, export)
+    assert not [it for it in own_cluster.events("resumed", "resumed") if "left out" in it["reason"]]
