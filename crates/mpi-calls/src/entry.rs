@@ -55,11 +55,25 @@ pub fn enter<T>(name: &str, call: impl FnOnce(&mut Mpi) -> Result<T>) -> T {
 #[cfg(mpi_library)]
 #[allow(unused_unsafe)]
 mod symbols {
+    use std::ffi::{c_char, c_int};
+
     use crate::{arguments::*, calls, handles::*};
 
     #[used]
-    #[unsafe(link_section = ".init_array")]
-    static START: extern "C" fn() = stencil_mpi_rank::start;
+    #[unsafe(link_section = ".preinit_array")]
+    static START: unsafe extern "C" fn(c_int, *mut *mut c_char, *mut *mut c_char) =
+        stencil_mpi_rank::start;
+
+    /// This and the next replace the C library's, for the program and for its shared libraries.
+    #[unsafe(no_mangle)]
+    unsafe extern "C" fn getenv(name: *const c_char) -> *mut c_char {
+        unsafe { stencil_mpi_rank::read_variable(name) }
+    }
+
+    #[unsafe(no_mangle)]
+    unsafe extern "C" fn secure_getenv(name: *const c_char) -> *mut c_char {
+        unsafe { stencil_mpi_rank::read_variable(name) }
+    }
 
     include!(env!("STENCIL_MPI_SYMBOLS"));
 }

@@ -17,7 +17,7 @@ use self::PathAt::{Plain, Relative};
 use crate::descriptors::{identity, is_lasting, link_to, status_of};
 use crate::recorder::is_stored;
 use crate::system_call::Call;
-use crate::{Recorder, names};
+use crate::{Recorder, identities, names};
 
 /// Which argument is a path.
 #[derive(Clone, Copy)]
@@ -59,6 +59,10 @@ pub enum Effect {
     Remove(PathAt, Option<c_int>),
     Rename(PathAt, PathAt),
     SetMode(PathAt),
+    /// It describes a file, at the address in this argument.
+    Status(usize),
+    /// It closes or replaces this descriptor, and is trapped only if that is the library's.
+    Close(usize),
     Map,
     Exit,
     Signals,
@@ -97,6 +101,11 @@ pub const WATCHED: &[(c_long, &str, Effect)] = table! {
     SYS_renameat SYS_renameat2 => Rename(Relative(1), Relative(3)),
     SYS_chmod => SetMode(Plain(0)),
     SYS_fchmodat SYS_fchmodat2 => SetMode(Relative(1)),
+    SYS_stat SYS_lstat SYS_fstat => Status(1),
+    SYS_newfstatat => Status(2),
+    SYS_statx => Status(4),
+    SYS_close => Close(0),
+    SYS_dup2 SYS_dup3 => Close(1),
     SYS_exit SYS_exit_group => Exit,
     SYS_rt_sigaction SYS_rt_sigprocmask => Signals,
     SYS_clone SYS_clone3 SYS_fork SYS_vfork SYS_execve SYS_execveat
@@ -125,6 +134,16 @@ pub unsafe fn make(call: Call, recorder: Option<&mut Recorder>) -> Result<isize>
     let pending = Pending { call };
     match (effect, recorder) {
         (Refused(what), _) => bail!("an MPI rank cannot {what} (it called `{}`)", &name[4..]),
+        (Close(0), _) => return Ok(-libc::EBADF as isize),
+        (Close(fd), _) => bail!("an MPI rank cannot use the descriptor {}", arguments[fd] as RawFd),
+        (Status(index), _) => {
+            let result = pending.finish();
+            if result == 0 {
+                // SAFETY: the call has succeeded.
+                unsafe { identities::translate(arguments[index], call.number == libc::SYS_statx) };
+            }
+            return Ok(result);
+        }
         (Map, _) => {
             let is_file = arguments[3] as c_int & libc::MAP_ANONYMOUS == 0;
             if let Some((fd, status)) = status_of(arguments[4]).filter(|_| is_file)

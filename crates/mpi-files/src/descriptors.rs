@@ -10,6 +10,7 @@ use rustix::fs::{FileType, Stat, fstat};
 /// The device and inode of each standard stream that the process was given.
 static STREAMS: Mutex<[Option<(u64, u64)>; 3]> = Mutex::new([None; 3]);
 
+/// Notes the streams that the process was given, before the rank can have redirected them.
 pub fn note_standard_streams() {
     let streams = [0, 1, 2].map(|fd| status_of(fd).map(|it| identity(&it.1)));
     *STREAMS.lock().expect("a panic ends a rank") = streams;

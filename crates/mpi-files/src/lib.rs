@@ -20,8 +20,10 @@ mod exports;
 #[cfg(any(test, fuzzing))]
 #[path = "tests/fuzzing.rs"]
 pub mod fuzzing;
+pub mod identities;
 mod inputs;
 mod merging;
+pub mod nameless;
 #[cfg(target_arch = "x86_64")]
 mod names;
 mod notes;
@@ -40,8 +42,10 @@ pub mod variables;
 
 use std::ops::Range;
 use std::os::fd::RawFd;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
+pub use descriptors::note_standard_streams;
 pub use exports::{
     check_descent, forget, generation_of, note_needs, number_attempt, prepare, prepare_with,
 };
@@ -51,6 +55,8 @@ pub use recorder::Recorder;
 pub use undo::roll_back;
 
 static RECORDER: Mutex<Option<Recorder>> = Mutex::new(None);
+/// Whether the filter traps `stat` and its like, which it does only once that is needed.
+static SEES_STATUS_CALLS: AtomicBool = AtomicBool::new(false);
 
 /// This process's recorder, if it has one. Calls are not watched while it is locked.
 pub fn recorder() -> MutexGuard<'static, Option<Recorder>> {
@@ -58,7 +64,8 @@ pub fn recorder() -> MutexGuard<'static, Option<Recorder>> {
 }
 
 /// From now on, shows this process's calls to its [`recorder`], and ends the process at any call
-/// that cannot be undone. Writes to `own_fds` and to the present standard streams are not watched.
+/// that cannot be undone. Writes to `own_fds` and to the [standard streams](note_standard_streams) are
+/// not watched.
 pub fn watch(own_fds: Range<RawFd>) -> anyhow::Result<()> {
     #[cfg(target_arch = "x86_64")]
     return trap::install(own_fds);
@@ -67,4 +74,10 @@ pub fn watch(own_fds: Range<RawFd>) -> anyhow::Result<()> {
         _ = own_fds;
         anyhow::bail!("MPI ranks run only on x86-64 processors")
     }
+}
+
+/// Does the same again, if a file has since been given the first [alias](identities::show_as).
+pub fn watch_identities(own_fds: Range<RawFd>) -> anyhow::Result<()> {
+    let is_due = !identities::are_all_real() && !SEES_STATUS_CALLS.load(Ordering::Relaxed);
+    if is_due { watch(own_fds) } else { Ok(()) }
 }

@@ -15,6 +15,7 @@ use stencil_paths::resolve;
 
 use crate::Recorder;
 use crate::descriptors::{identity, is_lasting, is_stream, link_to};
+use crate::inputs::LINKS_MAX;
 use crate::recorder::is_stored;
 use crate::stage::Stage;
 
@@ -99,7 +100,11 @@ pub fn open(
             let is_pipe = FileType::from_raw_mode(status.st_mode).is_fifo() && !is_stream(&status);
             ensure!(!is_pipe, "it is a named pipe");
         }
-        Ok(_) if !flags.contains(OFlags::TRUNC) => recorder.note_input(&target, is_writable)?,
+        Ok(_) if !flags.contains(OFlags::TRUNC) => {
+            recorder.note_way(path)?;
+            recorder.note_input(&target, is_writable)?
+        }
+        Err(Errno::NOENT) if !flags.contains(OFlags::CREATE) => recorder.note_way(path)?,
         _ => {}
     }
     if flags.contains(OFlags::CREATE) {
@@ -201,7 +206,6 @@ fn ends_with(path: &Path, ending: &str) -> bool {
 
 /// Where a path leads, even if nothing is there yet.
 fn follow_links(path: &Path) -> PathBuf {
-    const LINKS_MAX: usize = 40;
     let next = |it: &PathBuf| Some(resolve(&it.with_file_name(it.read_link().ok()?)));
     std::iter::successors(Some(resolve(path)), next).take(LINKS_MAX + 1).last().unwrap_or_default()
 }

@@ -37,17 +37,21 @@ pub struct Notes {
     /// Each with its store.
     pub names: BTreeMap<PathBuf, (PathBuf, Original)>,
     pub inputs: BTreeMap<PathBuf, Version>,
+    /// The [turns](crate::inputs::turns) on the ways to inputs.
+    pub turns: BTreeMap<PathBuf, Version>,
     pub files: Histories,
 }
 
 impl Notes {
     pub fn add_period(&mut self, folder: &Path) -> Result<()> {
-        for (_, place) in entries(folder, "input")? {
-            // An earlier period's output is no input.
-            if let Some((path, version)) = read_note(&place)?
-                && !self.names.contains_key(&path)
-            {
-                self.inputs.entry(path).or_insert(version);
+        for (kind, seen) in [("input", &mut self.inputs), ("turn", &mut self.turns)] {
+            for (_, place) in entries(folder, kind)? {
+                // An earlier period's output is no input.
+                if let Some((path, version)) = read_note(&place)?
+                    && !self.names.contains_key(&path)
+                {
+                    seen.entry(path).or_insert(version);
+                }
             }
         }
         for part in store::parts(folder)? {

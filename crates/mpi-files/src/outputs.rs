@@ -110,9 +110,13 @@ pub fn version_at(path: &Path) -> Version {
 }
 
 pub fn version(path: &Path) -> Version {
-    let of_link = path.read_link().and_then(|it| Versions::hash(it.as_os_str().as_bytes()));
+    let of_link = path.read_link().map(|it| version_of_link(&it));
     of_link.unwrap_or_else(|_| match path.is_dir() {
         true => Version::Folder,
         false => inputs::version(&Versions::default(), path, true),
     })
+}
+
+pub fn version_of_link(target: &Path) -> Version {
+    Versions::hash(target.as_os_str().as_bytes()).expect("a slice can be read")
 }

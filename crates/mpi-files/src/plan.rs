@@ -42,7 +42,12 @@ pub fn plan(store: &Store, periods: &Periods) -> Result<Notes> {
                 .with_context(|| cannot_put_back(path))?;
         }
     }
-    // The others can be compared only once they have been put back.
+    for (path, &version) in &notes.turns {
+        if !path.ancestors().any(|it| notes.names.contains_key(it)) {
+            inputs::check_turn(path, version)?;
+        }
+    }
+    // The other inputs can be compared only once they have been put back.
     for (path, version) in notes.inputs.extract_if(.., |it, _| !notes.names.contains_key(it)) {
         inputs::check(&path, version)?;
     }

@@ -12,6 +12,7 @@ use stencil_model::files::Version;
 use stencil_paths::{Versions, is_exempt};
 
 use crate::inputs;
+use crate::nameless::{self, StandIns};
 use crate::outputs::Outputs;
 use crate::stage::{self, Stage};
 use crate::store::{
@@ -51,6 +52,7 @@ pub struct Recorder {
     is_current: bool,
     versions: Versions,
     hashes: Remembered,
+    stand_ins: StandIns,
     /// The paths that it has changed since it was last saved.
     changed: BTreeSet<PathBuf>,
     /// The files that were open then.
@@ -72,6 +74,7 @@ impl Recorder {
             is_current: false,
             versions: Versions::default(),
             hashes: Remembered::default(),
+            stand_ins: StandIns::default(),
             changed: BTreeSet::new(),
             held: Vec::new(),
             saved_period: 0,
@@ -81,6 +84,19 @@ impl Recorder {
     /// Notes that `epoch` begins.
     pub fn on_epoch(&mut self, epoch: u64) {
         (self.epoch, self.is_current) = (Some(epoch), false);
+        self.stand_ins.on_epoch();
+    }
+
+    /// The file that takes the place of a [removed one](nameless) for all ranks.
+    pub fn stand_in(&mut self, name: &str, contents: &[u8]) -> Result<PathBuf> {
+        Stage::open(&self.store, &self.store.root, self.rank)?;
+        let place = stage::folder(&self.store, &self.store.root).join(name);
+        Ok(self.stand_ins.make(&place, contents, self.rank).map(|()| place)?)
+    }
+
+    /// Those that restored ranks have made lately.
+    pub fn stand_ins(&self) -> io::Result<Vec<PathBuf>> {
+        nameless::list(&stage::folder(&self.store, &self.store.root))
     }
 
     /// Makes the rank's changes durable before it is saved or ends, and has the next epoch begin a
@@ -178,18 +194,34 @@ impl Recorder {
 
     /// Notes the version of a file that is about to be opened, unless this period has changed it.
     pub(crate) fn note_input(&mut self, path: &Path, is_writable: bool) -> Result<()> {
+        self.note_seen("input", path, |versions| {
+            let version = inputs::version(versions, path, is_writable);
+            matches!(version, Version::Contents { .. } | Version::Large { .. }).then_some(version)
+        })
+    }
+
+    /// Notes the user's links on the way to such a file, or where that way ends if there is no file.
+    pub(crate) fn note_way(&mut self, path: &Path) -> Result<()> {
+        let mut turns = inputs::turns(path).into_iter();
+        turns.try_for_each(|(path, version)| self.note_seen("turn", &path, |_| Some(version)))
+    }
+
+    fn note_seen(
+        &mut self,
+        kind: &str,
+        path: &Path,
+        look: impl FnOnce(&Versions) -> Option<Version>,
+    ) -> Result<()> {
         if is_exempt(path, &self.working_directory) {
             return Ok(());
         }
         let period = self.progress()?.period;
-        let place = store::place_of_note(&period.folder(&self.store.root), "input", path);
+        let place = store::place_of_note(&period.folder(&self.store.root), kind, path);
         let change = self.root_for(path).map(|it| name_note(&period.folder(&it), path));
         let is_changed = || change.as_deref().is_some_and(is_there);
         if !is_there(&place) && !is_changed() {
-            let version = inputs::version(&self.versions, path, is_writable);
             // Another rank may have begun to change it meanwhile.
-            if matches!(version, Version::Contents { .. } | Version::Large { .. }) && !is_changed()
-            {
+            if let Some(version) = look(&self.versions).filter(|_| !is_changed()) {
                 self.store.note(&place, path, version)?;
             }
         }
@@ -376,6 +408,7 @@ fn check_has_no_other_name(handle: &Path, period: &Path, has_name: bool) -> Resu
 /// Whether a path can lead to a lasting file. GNU Fortran removes its scratch files as it makes them.
 pub fn is_stored(path: &Path) -> bool {
     !["/proc", "/sys"].iter().any(|it| path.starts_with(it))
+        && !nameless::is_stand_in(path)
         && !path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"gfortrantmp"))
 }
 

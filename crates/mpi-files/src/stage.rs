@@ -32,7 +32,7 @@ pub struct Stage<'a> {
 impl<'a> Stage<'a> {
     /// Makes the stage in the store `root`, unless it is there.
     pub fn open(store: &'a Store, root: &Path, user: u32) -> anyhow::Result<Self> {
-        let folder = store.gated(&root.join(format!("stage-{}", store.attempt)));
+        let folder = folder(store, root);
         if !folder.is_dir() {
             make_folder(&folder)?;
         }
@@ -109,6 +109,11 @@ impl<'a> Stage<'a> {
         };
         fs::remove_file(lock).and(placed)
     }
+}
+
+/// The attempt's stage in the store `root`, by way of its gate.
+pub fn folder(store: &Store, root: &Path) -> PathBuf {
+    store.gated(&root.join(format!("stage-{}", store.attempt)))
 }
 
 /// Removes the stages of earlier attempts, whose gates must be closed.

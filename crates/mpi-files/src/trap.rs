@@ -7,6 +7,7 @@
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::fd::RawFd;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result};
 use libc::{BPF_ABS, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, c_int, c_void};
@@ -17,8 +18,9 @@ use crate::system_call::{Call, unwatched};
 const SIGSYS_BIT: u64 = 1 << (libc::SIGSYS - 1);
 
 pub fn install(own_fds: Range<RawFd>) -> Result<()> {
-    crate::descriptors::note_standard_streams();
-    let mut code = filter(own_fds);
+    let sees_status_calls = !crate::identities::are_all_real();
+    crate::SEES_STATUS_CALLS.store(sees_status_calls, Ordering::Relaxed);
+    let mut code = filter(own_fds, sees_status_calls);
     let program = libc::sock_fprog { len: code.len() as u16, filter: code.as_mut_ptr() };
     // Older kernels would otherwise turn off some of the processor's speculation.
     let (operation, flags) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW);
@@ -37,7 +39,7 @@ pub fn install(own_fds: Range<RawFd>) -> Result<()> {
     outcome.context("watching a rank's files needs a kernel that allows seccomp filters")
 }
 
-fn filter(own_fds: Range<RawFd>) -> Vec<libc::sock_filter> {
+fn filter(own_fds: Range<RawFd>, sees_status_calls: bool) -> Vec<libc::sock_filter> {
     let make = |code: u32, k, jt, jf| libc::sock_filter { code: code as u16, jt, jf, k };
     let load = |offset: usize| make(BPF_LD | BPF_ABS, offset as u32, 0, 0);
     let skip = |test, value, if_true, if_false| make(BPF_JMP | test, value, if_true, if_false);
@@ -55,6 +57,11 @@ fn filter(own_fds: Range<RawFd>) -> Vec<libc::sock_filter> {
         let mut tests = Vec::new();
         match effect {
             Effect::Write(fd, _) => tests.extend(allow_own(*fd)),
+            Effect::Status(_) if !sees_status_calls => continue,
+            Effect::Close(fd) => {
+                let (is_above, is_beyond) = (skip(BPF_JGE, first, 0, 1), skip(BPF_JGE, end, 0, 1));
+                tests.extend([load(argument(*fd)), is_above, is_beyond, allow]);
+            }
             Effect::Map => {
                 tests.extend([
                     load(argument(3)),

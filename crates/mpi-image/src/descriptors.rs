@@ -10,6 +10,8 @@ use std::sync::{Mutex, MutexGuard};
 
 use anyhow::{Context, Result, bail, ensure};
 use libc::c_int;
+use stencil_mpi_files::identities::{self, Identity};
+use stencil_mpi_files::{Recorder, nameless};
 
 use crate::{RESERVED_FDS, checked};
 
@@ -29,6 +31,7 @@ fn process() -> MutexGuard<'static, Process> {
 }
 
 pub fn note_standard_streams() {
+    stencil_mpi_files::note_standard_streams();
     process().streams = [0, 1, 2].map(|fd| {
         let (status, flags) = (borrow(fd).metadata().ok()?, control(fd, libc::F_GETFL, 0).ok()?);
         Some((status.dev(), status.ino(), flags & libc::O_ACCMODE))
@@ -36,9 +39,26 @@ pub fn note_standard_streams() {
 }
 
 /// Opens the files of a rank that has just been restored.
-pub fn reopen() -> Result<()> {
+pub fn reopen(recorder: Option<&mut Recorder>) -> Result<()> {
     let table = process().closed.take();
-    table.map_or(Ok(()), |it| it.open())
+    table.map_or(Ok(()), |it| it.open(recorder))
+}
+
+/// Changes to the files that other ranks, which have moved, have made in the place of removed ones.
+pub fn join_stand_ins(recorder: &mut Recorder) -> Result<()> {
+    let (stand_ins, mut changed) = (recorder.stand_ins()?, Vec::new());
+    if stand_ins.is_empty() {
+        return Ok(());
+    }
+    for fd in list()? {
+        let status = borrow(fd).metadata()?;
+        let name = nameless::name_for(&borrow(fd), &status)?;
+        if let Some(path) = stand_ins.iter().find(|it| it.ends_with(&name)) {
+            let target = duplicate_among(&changed, fd, identity(&status));
+            changed.push(Descriptor::note(fd, target.unwrap_or(Target::Path(path.clone())))?);
+        }
+    }
+    changed.iter().try_for_each(|it| it.open(&[], Some(recorder)))
 }
 
 /// A file that leaves its descriptor open.
@@ -79,15 +99,21 @@ enum Target {
     /// A lower descriptor, whose offset it shares.
     Duplicate(RawFd),
     Path(PathBuf),
-    /// A file with no name, such as Fortran's scratch files, and its contents.
-    Scratch(Vec<u8>),
+    /// A file with no name, such as Fortran's scratch files.
+    Scratch {
+        contents: Vec<u8>,
+        /// The name by which other ranks that hold it would know it.
+        shared_as: Option<String>,
+    },
 }
 
 #[derive(Clone)]
 struct Descriptor {
     fd: RawFd,
     target: Target,
-    inode: (u64, u64),
+    inode: Identity,
+    /// What `stat` has told the rank.
+    known_as: Identity,
     flags: c_int,
     own_flags: c_int,
     offset: Option<u64>,
@@ -108,24 +134,18 @@ impl Table {
         let working_directory = std::env::current_dir().context("its working directory is gone")?;
         let mut table = Self { working_directory, descriptors: Vec::new() };
         for fd in list()?.into_iter().filter(|&fd| fd != image) {
-            let (status, flags) = (borrow(fd).metadata()?, control(fd, libc::F_GETFL, 0)?);
-            table.descriptors.push(Descriptor {
-                fd,
-                target: table.target_of(fd, &status, flags & libc::O_ACCMODE)?,
-                inode: (status.dev(), status.ino()),
-                flags,
-                own_flags: control(fd, libc::F_GETFD, 0)?,
-                offset: borrow(fd).stream_position().ok(),
-            });
+            table.descriptors.push(Descriptor::note(fd, table.target_of(fd)?)?);
         }
         Ok(table)
     }
 
-    fn target_of(&self, fd: RawFd, status: &Metadata, mode: c_int) -> Result<Target> {
+    fn target_of(&self, fd: RawFd) -> Result<Target> {
+        let status = &borrow(fd).metadata()?;
+        let mode = control(fd, libc::F_GETFL, 0)? & libc::O_ACCMODE;
         let (kind, path, streams) =
             (status.file_type(), link_to(fd).read_link()?, process().streams);
         let is_device = kind.is_char_device() && DEVICES.iter().any(|it| path == Path::new(it));
-        let inode = (status.dev(), status.ino());
+        let inode = identity(status);
         // The model may open `/dev/null` for itself, although that is its standard input too.
         let is_stream = |&index: &usize| {
             let stream = streams.get(index).copied().flatten();
@@ -138,17 +158,24 @@ impl Table {
         } else if !kind.is_file() && !kind.is_dir() {
             bail!("its descriptor {fd} is `{}`, and an image can hold only files", path.display());
         }
-        let mut alike = self.descriptors.iter().filter(|it| it.inode == inode);
-        if let Some(first) = alike.clone().find(|it| shares_offset(it.fd, fd).unwrap_or(false)) {
-            return Ok(Target::Duplicate(first.fd));
+        if let Some(first) = duplicate_among(&self.descriptors, fd, inode) {
+            return Ok(first);
         } else if is_name_of(&path, status) {
-            return Ok(Target::Path(path));
+            return Ok(Target::Path(in_any_process(path)));
         }
         ensure!(kind.is_file(), "it holds the folder `{}` open", path.display());
-        match alike.next() {
-            Some(first) => Ok(Target::Path(link_to(first.fd))),
-            None => Ok(Target::Scratch(fs::read(link_to(fd)).context("reading a scratch file")?)),
+        if let Some(first) = self.descriptors.iter().find(|it| it.inode == inode) {
+            return Ok(Target::Path(link_to(first.fd)));
         }
+        // No other rank can have opened one of Fortran's scratch files, or one that never had a name.
+        let last_name = path.file_name().unwrap_or_default().as_encoded_bytes();
+        let is_private = last_name.starts_with(b"gfortrantmp") || last_name.starts_with(b"#");
+        Ok(Target::Scratch {
+            contents: fs::read(link_to(fd)).context("reading a scratch file")?,
+            shared_as: (!is_private)
+                .then(|| nameless::name_for(&borrow(fd), status))
+                .transpose()?,
+        })
     }
 
     /// The paths that are open, and whether each is open for writing.
@@ -165,14 +192,15 @@ impl Table {
         process().closed = Some(self);
     }
 
-    fn open(&self) -> Result<()> {
+    fn open(&self, mut recorder: Option<&mut Recorder>) -> Result<()> {
+        identities::clear();
         let folder = &self.working_directory;
         std::env::set_current_dir(folder)
             .with_context(|| format!("the rank cannot return to `{}`", folder.display()))?;
         let above = self.descriptors.last().map_or(0, |it| it.fd).max(2) + 1;
         let streams = [duplicate(0, above)?, duplicate(1, above)?, duplicate(2, above)?];
         for it in &self.descriptors {
-            it.open(&streams).with_context(|| match &it.target {
+            it.open(&streams, recorder.as_deref_mut()).with_context(|| match &it.target {
                 Target::Path(path) => format!("the rank cannot open `{}` again", path.display()),
                 _ => format!("the rank cannot open its descriptor {} again", it.fd),
             })?;
@@ -186,12 +214,28 @@ impl Table {
 }
 
 impl Descriptor {
-    fn open(&self, streams: &[OwnedFd; 3]) -> io::Result<()> {
-        let opened = match &self.target {
-            Target::Stream(index) => streams[*index].try_clone()?,
-            Target::Duplicate(first) => duplicate(*first, 0)?,
-            Target::Path(path) => self.open_at_offset(path)?,
-            Target::Scratch(contents) => {
+    fn note(fd: RawFd, target: Target) -> io::Result<Self> {
+        let inode = identity(&borrow(fd).metadata()?);
+        Ok(Self {
+            fd,
+            target,
+            inode,
+            known_as: identities::shown(inode),
+            flags: control(fd, libc::F_GETFL, 0)?,
+            own_flags: control(fd, libc::F_GETFD, 0)?,
+            offset: borrow(fd).stream_position().ok(),
+        })
+    }
+
+    fn open(&self, streams: &[OwnedFd], recorder: Option<&mut Recorder>) -> Result<()> {
+        let opened = match (&self.target, recorder) {
+            (Target::Stream(index), _) => streams[*index].try_clone()?,
+            (Target::Duplicate(first), _) => duplicate(*first, 0)?,
+            (Target::Path(path), _) => self.open_at_offset(path)?,
+            (Target::Scratch { contents, shared_as: Some(name) }, Some(recorder)) => {
+                self.open_at_offset(&recorder.stand_in(name, contents)?)?
+            }
+            (Target::Scratch { contents, .. }, _) => {
                 let file = tempfile::tempfile().or_else(|_| tempfile::tempfile_in("."))?;
                 file.write_all_at(contents, 0)?;
                 self.open_at_offset(&link_to(file.as_raw_fd()))?
@@ -203,7 +247,8 @@ impl Descriptor {
             // SAFETY: the number is free, or a standard stream that the rank had replaced.
             checked(unsafe { libc::dup2(opened.as_raw_fd(), self.fd) })?;
         }
-        control(self.fd, libc::F_SETFD, self.own_flags).map(drop)
+        identities::show_as(identity(&borrow(self.fd).metadata()?), self.known_as);
+        Ok(control(self.fd, libc::F_SETFD, self.own_flags).map(drop)?)
     }
 
     fn open_at_offset(&self, path: &Path) -> io::Result<OwnedFd> {
@@ -216,9 +261,28 @@ impl Descriptor {
     }
 }
 
+fn identity(status: &Metadata) -> Identity {
+    (status.dev(), status.ino())
+}
+
+fn duplicate_among(lower: &[Descriptor], fd: RawFd, inode: Identity) -> Option<Target> {
+    let mut alike = lower.iter().filter(|it| it.inode == inode);
+    alike.find(|it| shares_offset(it.fd, fd).unwrap_or(false)).map(|it| Target::Duplicate(it.fd))
+}
+
+/// Takes this process's id out of a path in `/proc`.
+fn in_any_process(path: PathBuf) -> PathBuf {
+    let id = std::process::id();
+    [(format!("/proc/{id}/task/{id}"), "/proc/thread-self"), (format!("/proc/{id}"), "/proc/self")]
+        .iter()
+        .find_map(|(own, any)| Some(Path::new(any).join(path.strip_prefix(own).ok()?)))
+        .unwrap_or(path)
+}
+
 /// NFS gives a file that was removed while open a hidden name, until it is closed.
 fn is_name_of(path: &Path, status: &Metadata) -> bool {
-    path.metadata().is_ok_and(|it| (it.dev(), it.ino()) == (status.dev(), status.ino()))
+    path.metadata().is_ok_and(|it| identity(&it) == identity(status))
+        && !nameless::is_stand_in(path)
         && !path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b".nfs"))
 }
 

@@ -35,7 +35,7 @@ use stencil_mpi_files as files;
 /// Addresses that belong to the process and not to the rank. They are never saved or replaced.
 pub const RESERVED: Range<usize> = 0x2000_0000_0000..0x2100_0000_0000;
 /// The same for descriptors. The standard streams are also the process's, until the rank redirects them.
-pub const RESERVED_FDS: Range<RawFd> = 900..910;
+pub const RESERVED_FDS: Range<RawFd> = 900..902;
 
 /// Numerical libraries start a thread for each core unless these are 1.
 const THREAD_COUNTS: [&str; 4] =
@@ -111,15 +111,19 @@ pub fn restore(fd: RawFd) -> String {
 pub fn reopen(run: Run) -> Result<(), String> {
     let resumed = files::recorder().as_mut().map_or(Ok(()), |it| it.resume(run.job, run.attempt));
     resumed
-        .and_then(|()| descriptors::reopen())
+        .and_then(|()| descriptors::reopen(files::recorder().as_mut()))
         .and_then(|()| files::watch(RESERVED_FDS))
         .map_err(sentence)
 }
 
 /// Tells a rank that `epoch` begins. Epochs are numbered as for [`files::roll_back`]. The numbers must
 /// grow, but may have gaps.
-pub fn on_epoch(epoch: u64) {
-    files::recorder().iter_mut().for_each(|it| it.on_epoch(epoch));
+pub fn on_epoch(epoch: u64) -> Result<(), String> {
+    let Some(recorder) = &mut *files::recorder() else { return Ok(()) };
+    recorder.on_epoch(epoch);
+    descriptors::join_stand_ins(recorder)
+        .and_then(|()| files::watch_identities(RESERVED_FDS))
+        .map_err(sentence)
 }
 
 fn sentence(error: anyhow::Error) -> String {

@@ -11,13 +11,16 @@
 //! Only one thread of a process may call these functions, and only after [`start`].
 #![allow(unsafe_code)]
 
+mod environment;
 mod inbox;
 mod process;
 mod rank;
 pub mod shared;
 
 use std::cell::UnsafeCell;
+use std::ffi::{c_char, c_int};
 
+pub use self::environment::read as read_variable;
 pub use self::process::{abort, refuse};
 use self::rank::Rank;
 
@@ -33,8 +36,15 @@ fn with<T>(act: impl FnOnce(&mut Rank) -> T) -> T {
     act(unsafe { &mut *RANK.0.get() }.as_mut().expect("`start` runs before the program"))
 }
 
-/// Joins the job, or becomes the rank whose image the worker has given. It must run before `main`.
-pub extern "C" fn start() {
+/// Joins the job, or becomes the rank whose image the worker has given.
+///
+/// # Safety
+/// It must be called as an entry of `.preinit_array`, and so before any constructor. A restore would
+/// otherwise run those again, and nothing would watch what they do to files.
+pub unsafe extern "C" fn start(_: c_int, _: *mut *mut c_char, variables: *mut *mut c_char) {
+    // SAFETY: the caller's promise.
+    unsafe { environment::set_aside(variables) }
+        .unwrap_or_else(|error| refuse(&format!("cannot map the environment: {error}")));
     let (id, segment) = process::attach();
     let rank = Rank::start(id, segment);
     // SAFETY: there is one thread, and it is not inside `with`.

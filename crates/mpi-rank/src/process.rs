@@ -6,6 +6,7 @@ use std::sync::OnceLock;
 
 use stencil_mpi_image::{self as image, Run, Saved};
 
+use crate::environment;
 use crate::shared::{Header, IMAGE_FD, Order, Report, Segment, VARIABLE, VERSION};
 
 /// The exit code of a rank that Stencil stops.
@@ -43,7 +44,11 @@ pub fn attach() -> (u32, Segment<'static>) {
 
 /// Writes an image. Returns false, and later true in each process that restores it.
 pub fn save() -> bool {
-    matches!(image::save(IMAGE_FD).unwrap_or_else(|why| refuse(&why)), Saved::Restored)
+    let is_restored = image::save(IMAGE_FD).unwrap_or_else(|why| refuse(&why)) == Saved::Restored;
+    if is_restored {
+        environment::drop_missing();
+    }
+    is_restored
 }
 
 /// Obeys [`Order::OPEN`].

@@ -212,7 +212,8 @@ impl Rank {
                 action => {
                     if action == Order::RUN {
                         self.clock = 0;
-                        on_epoch(order.round.iteration());
+                        on_epoch(order.round.iteration())
+                            .unwrap_or_else(|why| process::refuse(&why));
                     }
                     self.has_progressed &= action != Order::RUN_SETTLED;
                     (self.round, self.budget) = (order.round, order.budget as u32);

@@ -54,7 +54,7 @@ fn obedient() {
             "forget" => files::forget(here, number(1)),
             "begin" => outcome = image::begin(Some(run())),
             "reopen" => outcome = image::reopen(run()),
-            "epoch" => image::on_epoch(number(1)),
+            "epoch" => outcome = image::on_epoch(number(1)),
             "save" => {
                 // An image lies outside the job, so its name must not be undone.
                 let path = format!("/proc/self/fd/{}", image::RESERVED_FDS.start);
