@@ -4,11 +4,13 @@
 //! library is linked statically, so the program needs nothing from that cache when it runs.
 
 use std::ffi::OsString;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{fs, io};
 
-use xxhash_rust::xxh3::Xxh3;
+use stencil_durable::Draft;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 macro_rules! embed {
     ($($name:literal),*) => {
@@ -18,6 +20,10 @@ macro_rules! embed {
 
 static FILES: &[(&str, &[u8])] =
     embed!("libstencil_mpi.a", "mpi.h", "mpif.h", "mpi.f90", "mpi_f08.f90");
+
+/// The file in each folder of the cache that lists the others, and its last line.
+const CHECKSUMS: &str = "checksums";
+const LIST_END: &str = "end\n";
 
 /// With these, no program is linked. A shared library gets MPI from the program that loads it.
 const OPTIONS_WITHOUT_LIBRARY: &[&str] =
@@ -42,7 +48,8 @@ pub struct Compiler {
 }
 
 impl Compiler {
-    /// Unpacks the library under `cache`, unless it is there. Many processes may do so at once.
+    /// Unpacks the library under `cache`, unless it is there whole. Many processes may do so
+    /// at once.
     pub fn prepare(language: Language, cache: &Path) -> io::Result<Self> {
         let (variable, default) = match language {
             Language::C => ("STENCIL_CC", "cc"),
@@ -55,10 +62,16 @@ impl Compiler {
             // A compiled module suits only the compiler that made it.
             hash.update(&output_of(Command::new(&program).arg("--version"))?);
         }
-        let compiler =
-            Self { language, program, folder: cache.join(format!("{:016x}", hash.digest())) };
-        if !compiler.folder.exists() {
-            compiler.unpack(tempfile::tempdir_in(cache)?.path())?;
+        let mut compiler = Self { language, program, folder: PathBuf::new() };
+        // A damaged folder is passed over, since another process may be about to look at it.
+        for number in 0.. {
+            compiler.folder = cache.join(format!("{:016x}-{number}", hash.digest()));
+            if !compiler.folder.exists() {
+                compiler.unpack(tempfile::tempdir_in(cache)?.path())?;
+                break;
+            } else if is_whole(&compiler.folder) {
+                break;
+            }
         }
         Ok(compiler)
     }
@@ -71,6 +84,15 @@ impl Compiler {
             let arguments = ["rsD", "libstencil_mpi.a", "mpi.o", "mpi_f08.o"];
             output_of(Command::new("ar").args(arguments).current_dir(draft))?;
         }
+        let mut list = String::new();
+        for entry in fs::read_dir(draft)? {
+            let entry = entry?;
+            fs::File::open(entry.path())?.sync_all()?;
+            list += &line_for(draft, &entry.file_name().to_string_lossy())?;
+        }
+        let draft_list = Draft::new(&draft.join(CHECKSUMS), 0o666)?;
+        draft_list.file().write_all((list + LIST_END).as_bytes())?;
+        draft_list.create()?;
         fs::rename(draft, &self.folder)
             .or_else(|error| if self.folder.exists() { Ok(()) } else { Err(error) })
     }
@@ -99,6 +121,19 @@ impl Compiler {
         }
         Ok(command)
     }
+}
+
+fn line_for(folder: &Path, name: &str) -> io::Result<String> {
+    Ok(format!("{name} {:016x}\n", xxh3_64(&fs::read(folder.join(name))?)))
+}
+
+/// Whether a folder of the cache still holds what was unpacked there.
+fn is_whole(folder: &Path) -> bool {
+    let is_same = |line: &str| {
+        line.split_once(' ').is_some_and(|it| line_for(folder, it.0).is_ok_and(|it| it == line))
+    };
+    let list = fs::read_to_string(folder.join(CHECKSUMS)).unwrap_or_default();
+    list.strip_suffix(LIST_END).is_some_and(|it| it.split_inclusive('\n').all(is_same))
 }
 
 fn output_of(command: &mut Command) -> io::Result<Vec<u8>> {
