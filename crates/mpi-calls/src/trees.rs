@@ -25,6 +25,10 @@ pub(crate) struct Collective<'a> {
 
 impl<'a> Collective<'a> {
     pub fn begin(matcher: &'a mut Matcher, comm: &'a Communicator) -> Self {
+        // Such a call sends nothing, and a rank that made no other would never be saved.
+        if comm.size() == 1 {
+            stencil_mpi_rank::tick();
+        }
         Self { matcher, comm, envelope: comm.next_collective() }
     }
 

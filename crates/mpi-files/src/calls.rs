@@ -10,11 +10,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use libc::{c_int, c_long};
-use rustix::fs::{Mode, OFlags, RenameFlags, fcntl_getfl, tell};
+use rustix::fs::{FileType, Mode, OFlags, RenameFlags, Stat, fcntl_getfl, stat, tell};
 
 use self::Effect::*;
 use self::PathAt::{Plain, Relative};
-use crate::descriptors::{identity, is_lasting, link_to, status_of};
+use crate::descriptors::{identity, is_lasting, is_stream, link_to, status_of};
 use crate::recorder::is_stored;
 use crate::system_call::Call;
 use crate::{Recorder, identities, names};
@@ -107,7 +107,7 @@ pub const WATCHED: &[(c_long, &str, Effect)] = table! {
     SYS_close => Close(0),
     SYS_dup2 SYS_dup3 => Close(1),
     SYS_exit SYS_exit_group => Exit,
-    SYS_rt_sigaction SYS_rt_sigprocmask => Signals,
+    SYS_rt_sigaction SYS_rt_sigprocmask SYS_kill SYS_tkill SYS_tgkill => Signals,
     SYS_clone SYS_clone3 SYS_fork SYS_vfork SYS_execve SYS_execveat
         => Refused("start a thread or another program"),
     SYS_link SYS_linkat => Refused("make a hard link"),
@@ -132,6 +132,9 @@ pub unsafe fn make(call: Call, recorder: Option<&mut Recorder>) -> Result<isize>
     let found = WATCHED.iter().find(|it| it.0 == call.number);
     let (&(_, name, effect), arguments) = (found.expect("only these are trapped"), call.arguments);
     let pending = Pending { call };
+    if let Some(result) = pending.on_stream(effect)? {
+        return Ok(result);
+    }
     match (effect, recorder) {
         (Refused(what), _) => bail!("an MPI rank cannot {what} (it called `{}`)", &name[4..]),
         (Close(0), _) => return Ok(-libc::EBADF as isize),
@@ -190,6 +193,32 @@ impl Pending {
     fn finish(&self) -> isize {
         // SAFETY: it is the model's call.
         unsafe { self.call.make() }
+    }
+
+    /// A standard stream is a file, which the worker empties. So any call may only add to it. This
+    /// makes the calls that would do more.
+    fn on_stream(&self, effect: Effect) -> Result<Option<isize>> {
+        let is_output = |it: &Stat| is_stream(it) && FileType::from_raw_mode(it.st_mode).is_file();
+        match effect {
+            Write(fd, Bytes::Tail) => {
+                Ok(status_of(self.call.arguments[fd]).filter(|it| is_output(&it.1)).map(|_| 0))
+            }
+            Open(at @ (Plain(index) | Relative(index)), given) => {
+                let flags = given.unwrap_or(self.call.arguments[index + 1] as c_int);
+                let flags = OFlags::from_bits_retain(flags as u32);
+                if !flags.intersects(OFlags::WRONLY | OFlags::RDWR) || flags.contains(OFlags::EXCL)
+                {
+                    return Ok(None);
+                }
+                let path = self.path(at)?.filter(|it| stat(it).is_ok_and(|it| is_output(&it)));
+                let flags = (flags | OFlags::APPEND) - OFlags::TRUNC - OFlags::CREATE;
+                Ok(path.map(|it| match rustix::fs::open(it, flags, Mode::empty()) {
+                    Ok(fd) => fd.into_raw_fd() as isize,
+                    Err(error) => -error.raw_os_error() as isize,
+                }))
+            }
+            _ => Ok(None),
+        }
     }
 
     /// The bytes that it may overwrite or cut off, or nothing if it cannot change the file.

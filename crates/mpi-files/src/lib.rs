@@ -22,6 +22,7 @@ mod exports;
 pub mod fuzzing;
 pub mod identities;
 mod inputs;
+pub mod last_words;
 mod merging;
 pub mod nameless;
 #[cfg(target_arch = "x86_64")]
@@ -43,7 +44,7 @@ pub mod variables;
 use std::ops::Range;
 use std::os::fd::RawFd;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 
 pub use descriptors::note_standard_streams;
 pub use exports::{
@@ -57,6 +58,11 @@ pub use undo::roll_back;
 static RECORDER: Mutex<Option<Recorder>> = Mutex::new(None);
 /// Whether the filter traps `stat` and its like, which it does only once that is needed.
 static SEES_STATUS_CALLS: AtomicBool = AtomicBool::new(false);
+
+/// The signals by which a process is usually ended from outside.
+pub const KILLS: [i32; 4] = [libc::SIGKILL, libc::SIGTERM, libc::SIGHUP, libc::SIGINT];
+/// Is told before a watched process sends itself one of those, unless it is passing one on.
+pub static ON_OWN_KILL: OnceLock<fn(i32)> = OnceLock::new();
 
 /// This process's recorder, if it has one. Calls are not watched while it is locked.
 pub fn recorder() -> MutexGuard<'static, Option<Recorder>> {

@@ -4,6 +4,7 @@
 //! .stencil-ranks-JOB/
 //!     job-GENERATION                 the id of JOB, or of a job that descends from it
 //!     variables-ID                   the environment variables that its driver gave that job
+//!     printed-ID-EPOCH-RANK          what a rank printed as that job failed
 //!     resumed-GENERATION-EPOCH       that job began from an export of this epoch
 //!     saved-GENERATION-EPOCH         it needs no earlier epoch, but for its exports
 //!     export-SERIES-EPOCH            an export needs this epoch
@@ -15,7 +16,8 @@
 //!     period-ATTEMPT-EPOCH/          attempts count from 1 here
 //!         name-HASH                  a note of what a path led to when the period began
 //!         input-HASH                 a note of the version of a file that was read
-//!         held-HASH                  the same for one that was open when the period began
+//!         turn-HASH                  a note of a link, or of a missing name, on the way to one
+//!         held-HASH                  a note of the version of a file that was open when the period began
 //!         file-INODE                 a hard link, which keeps a file that loses its name
 //!         block-INODE-INDEX          a part of that file, as it was
 //!         sum-INODE                  a note of the checksum that all of it had

@@ -7,7 +7,7 @@
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::fd::RawFd;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
 use libc::{BPF_ABS, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, c_int, c_void};
@@ -16,6 +16,9 @@ use crate::calls::{self, Effect};
 use crate::system_call::{Call, unwatched};
 
 const SIGSYS_BIT: u64 = 1 << (libc::SIGSYS - 1);
+
+/// The signals that the last change of the mask blocked. Older versions of `raise` block all.
+static JUST_BLOCKED: AtomicU64 = AtomicU64::new(0);
 
 pub fn install(own_fds: Range<RawFd>) -> Result<()> {
     let sees_status_calls = !crate::identities::are_all_real();
@@ -102,6 +105,9 @@ extern "C" fn on_signal(_: c_int, details: &libc::siginfo_t, context: *mut c_voi
             (libc::SYS_rt_sigprocmask, _) => {
                 set_mask(call, &mut *(&raw mut context.uc_sigmask).cast())
             }
+            (libc::SYS_kill | libc::SYS_tkill | libc::SYS_tgkill, _) => {
+                send_signal(call, *(&raw const context.uc_sigmask).cast())
+            }
             (libc::SYS_rt_sigaction, _) => set_action(call),
             (_, Ok(mut recorder)) => calls::make(call, recorder.as_mut()).unwrap_or_else(|error| {
                 // A closed gate makes any step fail, and is the better explanation.
@@ -133,7 +139,25 @@ unsafe fn set_mask(call: Call, mask: &mut u64) -> isize {
             *old = before;
         }
     }
+    JUST_BLOCKED.store(*mask & !before, Ordering::Relaxed);
     0
+}
+
+/// A handler may raise its signal again, which then came from outside, and is blocked meanwhile.
+unsafe fn send_signal(mut call: Call, mask: u64) -> isize {
+    let signal = call.arguments[if call.number == libc::SYS_tgkill { 2 } else { 1 }] as c_int;
+    // Under other libraries a rank has a process group of its own. Here that holds its worker.
+    if call.number == libc::SYS_kill && call.arguments[0] as c_int == 0 {
+        call.arguments[0] = std::process::id() as usize;
+    }
+    if call.arguments[0] as u32 == std::process::id()
+        && crate::KILLS.contains(&signal)
+        && (mask & !JUST_BLOCKED.load(Ordering::Relaxed)) >> (signal - 1) & 1 == 0
+    {
+        crate::ON_OWN_KILL.get().inspect(|tell| tell(signal));
+    }
+    // SAFETY: it takes no pointer.
+    unsafe { call.make() }
 }
 
 /// Sets a handler, but lets none block `SIGSYS` or replace this module's.

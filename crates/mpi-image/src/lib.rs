@@ -31,6 +31,7 @@ use std::process::Command;
 
 pub use fingerprint::{Fingerprint, Processor};
 use stencil_mpi_files as files;
+pub use stencil_mpi_files::ON_OWN_KILL;
 
 /// Addresses that belong to the process and not to the rank. They are never saved or replaced.
 pub const RESERVED: Range<usize> = 0x2000_0000_0000..0x2100_0000_0000;

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use stencil_client::protocol::client::{JobSpec, Refusal};
-use stencil_client::{Cluster, DriverState, Job, Launch, Result};
+use stencil_client::{Cluster, DriverState, Error, Field, Job, Launch, Result};
 use stencil_model::{Dtype, Edge, Edit, Grid, Layout, PartitionId, Reduce, Topology};
 use stencil_mpi_files as files;
 
@@ -63,8 +63,14 @@ pub fn drive(job: &mut Job, program: &Program, cluster: &Cluster, spec: &JobSpec
         let opened = job.launch(&phase(kernel::OPEN).param(undone))?[0];
         let run = phase(kernel::RUN).param(budget).param(opened);
         let has_ended = job.launch(&run.overwrites(printed).reduce(Reduce::Sum))?[0];
-        job.end_iteration()?;
-        job.fetch(printed)?.iter().for_each(|(_, printed)| output::show(printed));
+        let epoch = job.iteration().0;
+        let ran = end_and_show(job, printed).inspect_err(|error| {
+            if matches!(error, Error::Failed(_)) {
+                let texts = files::last_words::collect(folder, first, id, epoch);
+                // The job's failure is what its user must hear of.
+                _ = texts.iter().flatten().try_for_each(|it| output::show(it));
+            }
+        })?;
         if job.read(has_ended)?.u64() != 0 {
             let knows_exports = exports.update(folder, first, id);
             job.finish()?;
@@ -75,13 +81,27 @@ pub fn drive(job: &mut Job, program: &Program, cluster: &Cluster, spec: &JobSpec
         }
         // A budget changes only where a restart point will tell a later driver of it.
         if !is_repeat {
-            budget = pace::next_budget(budget, began.elapsed(), wanted);
+            budget = pace::next_budget(budget, began.elapsed(), ran, wanted);
         }
         job.restart_point(state(budget, first))?;
         if exports.is_due() {
             exports.update(folder, first, id);
         }
     }
+}
+
+/// Ends an iteration, shows what it has printed, and returns for how long the ranks ran.
+fn end_and_show(job: &mut Job, printed: Field) -> Result<Duration> {
+    job.end_iteration()?;
+    let mut ran = Duration::ZERO;
+    for (_, printed) in job.fetch(printed)?.iter() {
+        if let Err(why) = output::show(printed) {
+            job.detach();
+            return Err(Refusal::Invalid(format!("{why}; run the same line again to go on")).into());
+        }
+        ran += output::running_time(printed);
+    }
+    Ok(ran)
 }
 
 const OTHER_PROGRAM: &str = "the job began with another command, number of ranks or working \

@@ -34,7 +34,7 @@ impl Failure {
         let (code, cause, default) = match (status.signal(), status.code().unwrap_or(0)) {
             (None, 0) => (1, Cause::Program, "it ended without calling MPI_Finalize".into()),
             (None, code) => (code, Cause::Program, "it exited".into()),
-            (Some(signal @ (libc::SIGKILL | libc::SIGTERM | libc::SIGHUP | libc::SIGINT)), _) => {
+            (Some(signal), _) if stencil_mpi_files::KILLS.contains(&signal) => {
                 (128 + signal, Cause::Killed, "it was killed".into())
             }
             (Some(signal), _) => {

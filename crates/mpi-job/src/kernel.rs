@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use stencil_model::files::Lineage;
@@ -59,9 +59,12 @@ struct Ranks {
     /// That store's number for this attempt.
     attempt: OnceLock<u64>,
     here: Mutex<BTreeMap<u32, Weak<SharedProcess>>>,
-    /// The latest iteration to be run, and whether the program ended in it.
-    latest: Mutex<Option<(Iteration, Result<bool, KernelError>)>>,
+    /// The latest iteration to be run.
+    latest: Mutex<Option<(Iteration, Outcome)>>,
 }
+
+/// Whether the program ended in an iteration, and for how long the ranks ran.
+type Outcome = Result<(bool, Duration), KernelError>;
 
 /// `None` for a rank that had ended when it was saved.
 type SharedProcess = Mutex<Option<Process>>;
@@ -182,12 +185,10 @@ impl Ranks {
         order: Order,
         peers: &mut dyn Peers,
     ) -> Result<(), KernelError> {
-        let (id, has_ended) = (task.partition.0, self.advance(task, order, peers)?);
+        let (id, (has_ended, ran)) = (task.partition.0, self.advance(task, order, peers)?);
         if let Some(process) = &mut *self.process(id)?.lock() {
-            task.writes[1] = process.streams.take().map_err(|it| Failure::from(it).on_worker())?;
-            if self.host.program.is_logged {
-                output::show(&task.writes[1]);
-            }
+            let printed = self.take_printed(process, if id == 0 { ran } else { Duration::ZERO });
+            task.writes[1] = printed.map_err(|it| Failure::from(it).on_worker())?;
             self.host.image_bytes[id as usize].store(process.private_bytes(), Relaxed);
         }
         task.reductions[0].add_boolean(has_ended);
@@ -197,12 +198,7 @@ impl Ranks {
     }
 
     /// Runs all this worker's ranks through the iteration, unless an earlier task of it has.
-    fn advance(
-        &self,
-        task: &Task<'_>,
-        order: Order,
-        peers: &mut dyn Peers,
-    ) -> Result<bool, KernelError> {
+    fn advance(&self, task: &Task<'_>, order: Order, peers: &mut dyn Peers) -> Outcome {
         let mut latest = self.latest.lock();
         if let Some((_, outcome)) = latest.as_ref().filter(|it| it.0 == task.iteration) {
             return outcome.clone();
@@ -218,8 +214,30 @@ impl Ranks {
         let locations = workers.into_iter().filter_map(locate).collect();
 
         let order = Order { budget: task.params[1].u64(), ..order };
-        let outcome = Relay::new(self.host.segment(), locations, Some(peers)).run(order);
+        let (relay, began) =
+            (Relay::new(self.host.segment(), locations, Some(peers)), Instant::now());
+        let outcome = relay.run(order, |it| self.keep_last_words(task, it));
+        let outcome = outcome.map(|has_ended| (has_ended, began.elapsed()));
         latest.insert((task.iteration, outcome.map_err(Failure::on_worker))).1.clone()
+    }
+
+    fn take_printed(&self, process: &mut Process, ran: Duration) -> std::io::Result<Buffer> {
+        let printed = process.streams.take(ran)?;
+        if self.host.program.is_logged {
+            output::log(&printed);
+        }
+        Ok(printed)
+    }
+
+    fn keep_last_words(&self, task: &Task<'_>, process: &mut Process) {
+        let place = [task.lineage.map_or(0, |it| it.job), task.iteration.0, process.rank.into()];
+        if let Ok(printed) = self.take_printed(process, Duration::ZERO)
+            && !printed.is_empty()
+            && let Err(error) =
+                files::last_words::leave(self.folder(), self.first_job, place, &printed)
+        {
+            eprintln!("the last lines of rank {} cannot reach its driver: {error:#}", process.rank);
+        }
     }
 
     fn process(&self, id: u32) -> Result<Arc<SharedProcess>, KernelError> {

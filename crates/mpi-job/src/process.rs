@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::Seek;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
+use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -136,9 +137,14 @@ impl Process {
         Ok(())
     }
 
-    fn failure(&mut self, status: ExitStatus, why: Option<&str>) -> Failure {
+    fn failure(&self, status: ExitStatus, why: Option<&str>) -> Failure {
+        let own_signal = self.host.segment().slot(self.rank).own_signal.load(Relaxed);
+        let is_own_doing = status.signal() == Some(own_signal);
+        let why = why.or(is_own_doing.then_some("it sent itself a signal"));
         let mut failure = Failure::of_exit(self.rank, status, why, &self.streams.last_lines());
-        if failure.cause == Cause::Killed && oom::kills() > self.oom_kills {
+        if is_own_doing {
+            failure.cause = Cause::Program;
+        } else if failure.cause == Cause::Killed && oom::kills() > self.oom_kills {
             failure.cause = Cause::OutOfMemory;
         }
         failure

@@ -27,14 +27,15 @@ fn run(program: Program) -> Result<(), Failure> {
     loop {
         let began = Instant::now();
         let locations = processes.iter_mut().map(Some).map(Location::Local).collect();
-        let outcome = Relay::new(host.segment(), locations, None).run(order);
+        let outcome = Relay::new(host.segment(), locations, None).run(order, |_| {});
+        let ran = began.elapsed();
         for process in &mut processes {
-            output::show(&process.streams.take()?);
+            output::show(&process.streams.take(ran)?)?;
         }
         if outcome? {
             return Ok(());
         }
         order.round = Round::first(order.round.iteration() + 1);
-        order.budget = pace::next_budget(order.budget, began.elapsed(), pace::ITERATION);
+        order.budget = pace::next_budget(order.budget, ran, ran, pace::ITERATION);
     }
 }

@@ -48,6 +48,8 @@ pub struct Relay<'a> {
     /// When the first failure was reported, and the message of each rank that has failed.
     failed_at: Option<Instant>,
     failures: BTreeMap<u32, String>,
+    /// How many ranks on other workers have had their last words kept since.
+    heard_out: usize,
     packets: Vec<u8>,
     frames: Vec<Buffer>,
 }
@@ -55,6 +57,7 @@ pub struct Relay<'a> {
 struct Local<'a> {
     rank: u32,
     process: Option<&'a mut Process>,
+    has_failed: bool,
 }
 
 impl<'a> Relay<'a> {
@@ -69,7 +72,7 @@ impl<'a> Relay<'a> {
             segment.slot(rank).is_local.store(matches!(location, Location::Local(_)), Relaxed);
             workers.push(match location {
                 Location::Local(process) => {
-                    locals.push(Local { rank, process });
+                    locals.push(Local { rank, process, has_failed: false });
                     None
                 }
                 Location::Remote(worker) => Some(worker),
@@ -91,23 +94,41 @@ impl<'a> Relay<'a> {
             reports,
             failed_at,
             failures,
+            heard_out: 0,
             packets,
             frames,
         }
     }
 
-    /// Runs the iteration that `order` begins. Returns whether every rank has ended.
-    pub fn run(mut self, mut order: Order) -> Result<bool, Failure> {
+    /// Runs the iteration that `order` begins. Returns whether every rank has ended. Before the
+    /// program's failure ends the job, each relay gives its ranks to `keep_last_words`.
+    pub fn run(
+        mut self,
+        order: Order,
+        keep_last_words: impl FnMut(&mut Process),
+    ) -> Result<bool, Failure> {
+        match self.run_rounds(order)? {
+            Some(has_ended) => Ok(has_ended),
+            None => self.announce_failure(keep_last_words),
+        }
+    }
+
+    /// Returns nothing if the program has failed.
+    fn run_rounds(&mut self, mut order: Order) -> Result<Option<bool>, Failure> {
         let mut running_before = None;
         loop {
             let mut reports = self.run_round(order)?;
+            if self.failed_at.is_some() {
+                return Ok(None);
+            }
             reports.retain(|&(_, report)| report != Report::Ended);
             let has = |wanted| reports.iter().any(|&(_, report)| report == wanted);
             if reports.is_empty() || has(Report::Spent) {
                 self.share_out_time();
-                return Ok(reports.is_empty());
+                return Ok(Some(reports.is_empty()));
             } else if running_before == Some(reports.len()) && !has(Report::Blocked) {
-                return Err(deadlock(reports.iter().map(|&(rank, _)| rank).collect()).into());
+                self.failures.insert(0, deadlock(reports.iter().map(|&(rank, _)| rank).collect()));
+                return Ok(None);
             }
             running_before = Some(reports.len());
             (order.action, order.round) = (Order::RUN_SETTLED, order.round.next());
@@ -132,16 +153,12 @@ impl<'a> Relay<'a> {
             let is_check_due = now >= checked + CHECK_INTERVAL;
             if is_check_due {
                 checked = now;
-                if self.peers.as_ref().is_some_and(|peers| peers.is_abandoned()) {
-                    return Err(String::from("its attempt has ended").into());
-                }
+                self.check_attempt()?;
             }
             let has_worked = self.serve_ranks(round, is_check_due)? | self.serve_mesh()?;
             let is_over = self.reports.get(&round).is_some_and(|it| it.len() == self.workers.len());
-            if is_over && self.failed_at.is_none() {
+            if is_over || self.failed_at.is_some_and(|at| now > at + FAILURE_GRACE) {
                 return Ok(self.reports.remove(&round).unwrap_or_default());
-            } else if self.failed_at.is_some_and(|at| is_over || now > at + FAILURE_GRACE) {
-                self.announce_failure()?;
             }
             let has_mail = || self.locals.iter().any(|it| segment.outbox(it.rank).available() > 0);
             if has_worked {
@@ -158,32 +175,58 @@ impl<'a> Relay<'a> {
 
     /// Fails with the message of the lowest rank that has failed, if rank 0 is here. Other relays go
     /// on until that has ended the attempt.
-    fn announce_failure(&mut self) -> Result<(), Failure> {
-        let Some(Local { rank: 0, process }) = self.locals.first_mut() else { return Ok(()) };
+    fn announce_failure(
+        &mut self,
+        mut keep_last_words: impl FnMut(&mut Process),
+    ) -> Result<bool, Failure> {
+        for Local { rank, process, .. } in &mut self.locals {
+            process.iter_mut().for_each(|it| keep_last_words(it));
+            let header = Header { from: *rank, to: Report::Ready as u32, ..Header::default() };
+            self.outgoing.values_mut().for_each(|it| it.extend(bytemuck::bytes_of(&header)));
+        }
+        let deadline = Instant::now() + 2 * FAILURE_GRACE;
+        while self.workers[0].is_some()
+            || (self.heard_out + self.locals.len() < self.workers.len()
+                && Instant::now() < deadline)
+        {
+            self.check_attempt()?;
+            self.serve_mesh()?;
+            std::thread::sleep(CHECK_INTERVAL);
+        }
         let (rank, mut message) = self.failures.pop_first().expect("a rank has failed");
-        let lines = process.as_mut().filter(|_| rank != 0).map(|it| it.streams.last_lines());
-        let lines = lines.filter(|lines| !lines.is_empty());
+        let first = self.locals[0].process.as_ref().filter(|_| rank != 0);
+        let lines = first.map(|it| it.streams.last_lines()).filter(|lines| !lines.is_empty());
         message.extend(lines.map(|lines| format!("\nThe last lines of rank 0 were:{lines}")));
         Err(message.into())
+    }
+
+    fn check_attempt(&self) -> Result<(), Failure> {
+        match self.peers.as_ref().is_some_and(|peers| peers.is_abandoned()) {
+            true => Err(String::from("its attempt has ended").into()),
+            false => Ok(()),
+        }
     }
 
     /// Takes what the local ranks have for the relay. Returns whether there was anything.
     fn serve_ranks(&mut self, round: Round, checks_exits: bool) -> Result<bool, Failure> {
         let (mut packets, mut has_worked) = (std::mem::take(&mut self.packets), false);
         for index in 0..self.locals.len() {
-            let Local { rank, process } = &mut self.locals[index];
+            let Local { rank, process, has_failed } = &mut self.locals[index];
             let slot = self.segment.slot(*rank);
             packets.clear();
-            let (report, why) =
-                match process.as_mut().map(|it| it.collect(&mut packets, checks_exits)) {
-                    Some(Err(Failure { message, cause: Cause::Program })) => {
-                        *process = None;
-                        (Report::Failed, message)
-                    }
-                    Some(Err(failure)) => return Err(failure),
-                    _ => (Report::Ended, String::new()),
-                };
-            if process.as_ref().is_none_or(|it| it.has_ended())
+            let (report, why) = match process
+                .as_mut()
+                .filter(|_| !*has_failed)
+                .map(|it| it.collect(&mut packets, checks_exits))
+            {
+                Some(Err(Failure { message, cause: Cause::Program })) => {
+                    *has_failed = true;
+                    (Report::Failed, message)
+                }
+                Some(Err(failure)) => return Err(failure),
+                _ => (Report::Ended, String::new()),
+            };
+            if (*has_failed || process.as_ref().is_none_or(|it| it.has_ended()))
                 && (report == Report::Failed || !slot.has_stopped_in(round))
             {
                 slot.has_ended.store(true, Relaxed);
@@ -241,7 +284,10 @@ impl<'a> Relay<'a> {
     fn deliver(&mut self, packet: &[u8]) -> bool {
         let header: Header = bytemuck::pod_read_unaligned(&packet[..Header::BYTES]);
         let (segment, Header { round, from, to, .. }) = (self.segment, header);
-        if let Some(report) = Report::of(&header) {
+        if Report::of(&header) == Some(Report::Ready) {
+            self.heard_out += 1;
+            return true;
+        } else if let Some(report) = Report::of(&header) {
             if report == Report::Failed {
                 self.failed_at.get_or_insert_with(Instant::now);
                 self.failures

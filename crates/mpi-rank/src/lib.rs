@@ -86,6 +86,11 @@ pub fn progress() {
     with(|rank| rank.has_progressed = true)
 }
 
+/// Takes as much logical time as a short send, so the iteration may end here.
+pub fn tick() {
+    with(|rank| rank.spend(1))
+}
+
 /// Notes that the process may now exit without failing the job.
 pub fn finalize() {
     with(Rank::finalize)

@@ -3,6 +3,7 @@
 use std::ffi::c_int;
 use std::io::Write;
 use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
 
 use stencil_mpi_image::{self as image, Run, Saved};
 
@@ -30,6 +31,7 @@ pub fn attach() -> (u32, Segment<'static>) {
     let segment = Segment::attach(size)
         .unwrap_or_else(|error| refuse(&format!("cannot map the memory for messages: {error}")));
     ATTACHED.get_or_init(|| (id, size));
+    image::ON_OWN_KILL.get_or_init(|| note_own_signal);
     // SAFETY: these calls take no pointer but the C library's own stream.
     let has_image = unsafe {
         // A line then belongs to the iteration that printed it, and is not lost in a crash.
@@ -40,6 +42,18 @@ pub fn attach() -> (u32, Segment<'static>) {
         fail(Report::Unlike, REFUSED, &image::restore(IMAGE_FD));
     }
     (id, segment)
+}
+
+fn attached() -> Option<(u32, Segment<'static>)> {
+    let &(id, size) = ATTACHED.get()?;
+    // SAFETY: `attach` has mapped it there for good.
+    Some((id, unsafe { Segment::at(image::RESERVED.start as *mut u8, size) }))
+}
+
+fn note_own_signal(signal: c_int) {
+    if let Some((id, segment)) = attached() {
+        segment.slot(id).own_signal.store(signal, Relaxed);
+    }
 }
 
 /// Writes an image. Returns false, and later true in each process that restores it.
@@ -72,11 +86,9 @@ pub fn refuse(why: &str) -> ! {
 }
 
 fn fail(report: Report, code: c_int, why: &str) -> ! {
-    match ATTACHED.get() {
+    match attached() {
         None => _ = writeln!(std::io::stderr(), "{why}"),
-        Some(&(from, size)) => {
-            // SAFETY: `attach` has mapped it there for good.
-            let segment = unsafe { Segment::at(image::RESERVED.start as *mut u8, size) };
+        Some((from, segment)) => {
             let why = &why.as_bytes()[..why.len().min(segment.packet_bytes_max())];
             let (to, len) = (report as u32, why.len() as u32);
             let header = Header { from, to, len, ..Header::default() };

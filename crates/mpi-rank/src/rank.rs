@@ -177,7 +177,7 @@ impl Rank {
         self.slot().is_finalized.store(true, Relaxed);
     }
 
-    fn spend(&mut self, ticks: u32) {
+    pub fn spend(&mut self, ticks: u32) {
         while self.clock >= self.budget {
             self.stop(Report::Spent);
         }

@@ -10,7 +10,7 @@ mod ring;
 
 use std::io;
 use std::os::fd::RawFd;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64, Ordering};
 
 use bytemuck::{Pod, Zeroable};
 
@@ -163,7 +163,11 @@ pub struct Slot {
     pub hash: AtomicU64,
     /// For how long it has computed, or waited for a CPU, since the worker last took this figure.
     pub busy_ns: AtomicU64,
+    /// The last signal that it has sent itself, of those that would pass for a kill from outside.
+    pub own_signal: AtomicI32,
 }
+
+const _: () = assert!(size_of::<Slot>() == 128, "another size needs another VERSION");
 
 impl Slot {
     /// Whether all that it sends in `round` is in the rings.
