@@ -117,7 +117,7 @@ int main(int argc, char **argv) {
     CASE("truncated") MPI_Send(v, 2, MPI_INT, rank ^ 1, 0, WORLD), take(rank ^ 1);
     CASE("short") MPI_Bcast(v, rank ? 2 : 1, MPI_INT, 0, WORLD);
     CASE("uneven") MPI_Allreduce(MPI_IN_PLACE, v, 1 + rank, MPI_INT, MPI_SUM, WORLD);
-    CASE("operator") MPI_Allreduce(MPI_IN_PLACE, v, 1, MPI_LONG_DOUBLE, MPI_SUM, WORLD);
+    CASE("operator") MPI_Allreduce(MPI_IN_PLACE, v, 1, MPI_LONG_DOUBLE, MPI_BAND, WORLD);
     CASE("swapped") MPI_Allreduce(MPI_IN_PLACE, v, 1, MPI_SUM, MPI_INT, WORLD);
     CASE("nobody") give(4, 0);
     CASE("null") MPI_Barrier(MPI_COMM_NULL);

@@ -116,11 +116,12 @@ def test_a_job_can_be_retried_after_a_refused_resume(job):
 MAPS_WHAT_IT_REWRITES = """
 static void *table;
 char name[30];
-sprintf(name, "station.%d", step);
 if (table) munmap(table, 4);
 MPI_Barrier(MPI_COMM_WORLD);
-for (int i = 0; i < 2 && !me; i++) {
-    int file = creat(i ? "table" : name, 0644);
+/* These files are put back before the table, which takes a while. */
+for (int i = 0; i <= 60 && !me; i++) {
+    sprintf(name, "station.%d", i);
+    int file = i ? open(name, O_WRONLY | O_APPEND | O_CREAT, 0644) : creat("table", 0644);
     write(file, &step, 4), close(file);
 }
 MPI_Barrier(MPI_COMM_WORLD);
@@ -133,7 +134,9 @@ def test_ranks_are_restored_only_once_their_mapped_files_are_back(own_cluster, t
     build_loop(tmp_path, each=MAPS_WHAT_IT_REWRITES)
     with running(own_cluster, tmp_path) as job:
         export = job.export()
-        wait_for((tmp_path / f"station.{len([*tmp_path.glob('station.*')]) + 20}").exists)
+        station = tmp_path / "station.1"
+        size = station.stat().st_size
+        wait_for(lambda: station.stat().st_size > size + 8)
         job.end()
     resume(job, export)
     assert not [it for it in own_cluster.events("resumed", "resumed") if "left out" in it["reason"]]

@@ -53,9 +53,10 @@ pub fn module(calls: &[Call], handles: Handles) -> String {
         lines.push(USER_FUNCTION.into());
     }
     lines.extend(declare_constants(handles));
-    lines.extend(
-        calls.iter().map(|it| format!("interface\n{}\nend interface", interface(it, handles))),
-    );
+    for call in calls {
+        let generic = if call.name_in_modules() == call.name { "" } else { &call.name };
+        lines.push(format!("interface {generic}\n{}\nend interface", interface(call, handles)));
+    }
     format!("{}\ncontains\n{}\nend module\n", lines.join("\n"), procedures.join("\n"))
 }
 
@@ -64,6 +65,12 @@ fn declare_constants(handles: Handles) -> Vec<String> {
     let mut lines =
         vec![integer("ADDRESS_KIND", 8), integer("OFFSET_KIND", 8), integer("INTEGER_KIND", 4)];
     lines.extend([integer("SOURCE", 1), integer("TAG", 2), integer("ERROR", 3)]);
+    lines.push(integer("COUNT_KIND", 8));
+    let unusable = constants::UNUSABLE.split(' ').zip(-32000..);
+    lines.extend(unusable.map(|(name, value)| integer(name, value)));
+    for name in ["SUBARRAYS_SUPPORTED", "ASYNC_PROTECTS_NONBLOCKING"] {
+        lines.push(format!("logical, parameter :: MPI_{name} = .false."));
+    }
     for constants::Constant { name, kind, value } in constants::all() {
         lines.push(match handles == Handles::Types && kind != "i32" {
             true => format!("type(MPI_{kind}), parameter :: MPI_{name} = MPI_{kind}({value})"),
@@ -80,7 +87,8 @@ fn declare_constants(handles: Handles) -> Vec<String> {
         ("integer", "UNWEIGHTED", "(1)"),
         (status, "STATUS_IGNORE", one),
         (status, "STATUSES_IGNORE", many),
-        ("integer", "STENCIL_PADDING", "(3)"),
+        ("integer", "WEIGHTS_EMPTY", "(1)"),
+        ("integer", "STENCIL_PADDING", "(2)"),
     ] {
         lines.push(format!("{kind} :: MPI_{name}{shape}"));
         lines.push(format!("common /stencil_mpi_markers/ MPI_{name}"));
@@ -94,16 +102,18 @@ fn interface(call: &Call, handles: Handles) -> String {
     }
     let names = String::from_iter(call.fortran_parameters().map(|it| format!("{}, &\n", it.name)));
     let declarations =
-        String::from_iter(call.fortran_parameters().map(|it| declare(it, handles) + "\n"));
+        String::from_iter(call.fortran_parameters().map(|it| declare(call, it, handles) + "\n"));
     let optional = if handles == Handles::Types { ", optional" } else { "" };
     format!(
         "subroutine {}({names}ierror)\nimport\n{declarations}integer{optional} :: ierror\nend subroutine",
-        call.name
+        call.name_in_modules()
     )
 }
 
-fn declare(Parameter { name, wrapper, base }: &Parameter, handles: Handles) -> String {
+fn declare(call: &Call, parameter: &Parameter, handles: Handles) -> String {
+    let Parameter { name, wrapper, base } = parameter;
     let kind = match &**base {
+        _ if call.writes_later(parameter) => return format!("type(*), target :: {name}(..)"),
         "Choice" | "OutChoice" => {
             return format!(
                 "!GCC$ ATTRIBUTES NO_ARG_CHECK :: {name}\ntype(*), target :: {name}(*)"

@@ -27,7 +27,7 @@ fn main() -> Result {
 /// Makes an archive of one object, which link-time optimisation has joined with Rust's library.
 /// Cargo's own archive would also bring functions such as `cbrt`, which would replace the model's.
 fn build_library(out: &Path) -> Result {
-    let object = out.join("stencil_mpi.o");
+    let object = out.join("compiled.o");
     let mut cargo = Command::new(env::var("CARGO")?);
     cargo.args(["rustc", "--package=stencil-mpi-calls", "--offline"]);
     cargo.args([
@@ -40,7 +40,18 @@ fn build_library(out: &Path) -> Result {
     cargo.args(["--", "--cfg=mpi_library"]).arg(format!("--emit=obj={}", object.display()));
     cargo.env("STENCIL_MPI_SYMBOLS", out.join("symbols.rs")).env_remove("RUSTC_WORKSPACE_WRAPPER");
     run(&mut cargo)?;
+    let object = avoid_the_programs_heap(&object)?;
     run(Command::new("ar").arg("crsD").arg(out.join("libstencil_mpi.a")).arg(object))
+}
+
+/// Copies the object, with its calls renamed as `mpi-calls/src/heap.rs` describes.
+fn avoid_the_programs_heap(object: &Path) -> Result<PathBuf> {
+    let (mut objcopy, copy) = (Command::new("objcopy"), object.with_file_name("stencil_mpi.o"));
+    for name in ["opendir", "fdopendir", "dirfd", "readdir64", "closedir", "realpath", "free"] {
+        objcopy.arg(format!("--redefine-sym={name}=stencil_mpi_{name}"));
+        objcopy.arg(format!("--redefine-sym=stencil_mpi_plain_{name}={name}"));
+    }
+    run(objcopy.arg(object).arg(&copy)).map(|()| copy)
 }
 
 fn run(command: &mut Command) -> Result {

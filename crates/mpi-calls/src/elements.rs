@@ -1,7 +1,10 @@
 //! The predefined datatypes and operators.
 
+use std::borrow::Cow;
+
 use self::Element::{Complex, Located, Opaque, Plain};
-use self::Number::{F32, F64, I8, I16, I32, I64, U8, U16, U32, U64};
+use self::Number::{F32, F64, F80, F128, I8, I16, I32, I64, U8, U16, U32, U64};
+use crate::wide::{Extended, Quad};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Number {
@@ -15,6 +18,8 @@ pub(crate) enum Number {
     U64,
     F32,
     F64,
+    F80,
+    F128,
 }
 
 /// What an item of a predefined datatype is.
@@ -40,7 +45,7 @@ pub(crate) const ELEMENTS: &[(&str, Element)] = &[
     ("UINT8_T", Plain(U8)), ("UINT16_T", Plain(U16)),
     ("UINT32_T", Plain(U32)), ("UINT64_T", Plain(U64)),
     ("AINT", Plain(I64)), ("OFFSET", Plain(I64)),
-    ("FLOAT", Plain(F32)), ("DOUBLE", Plain(F64)), ("LONG_DOUBLE", Opaque(16)),
+    ("FLOAT", Plain(F32)), ("DOUBLE", Plain(F64)), ("LONG_DOUBLE", Plain(F80)),
     ("C_FLOAT_COMPLEX", Complex(F32)), ("C_DOUBLE_COMPLEX", Complex(F64)),
     ("FLOAT_INT", Located(F32, I32)), ("DOUBLE_INT", Located(F64, I32)),
     ("SHORT_INT", Located(I16, I32)), ("2INT", Located(I32, I32)), ("LONG_INT", Located(I64, I32)),
@@ -48,11 +53,18 @@ pub(crate) const ELEMENTS: &[(&str, Element)] = &[
     ("INTEGER1", Plain(I8)), ("INTEGER2", Plain(I16)),
     ("INTEGER4", Plain(I32)), ("INTEGER8", Plain(I64)),
     ("REAL", Plain(F32)), ("DOUBLE_PRECISION", Plain(F64)),
-    ("REAL4", Plain(F32)), ("REAL8", Plain(F64)), ("REAL16", Opaque(16)),
+    ("REAL4", Plain(F32)), ("REAL8", Plain(F64)), ("REAL16", Plain(F128)),
     ("COMPLEX", Complex(F32)), ("DOUBLE_COMPLEX", Complex(F64)),
     ("COMPLEX8", Complex(F32)), ("COMPLEX16", Complex(F64)),
     ("2INTEGER", Located(I32, I32)), ("2REAL", Located(F32, F32)),
     ("2DOUBLE_PRECISION", Located(F64, F64)),
+    ("PACKED", Opaque(1)), ("WCHAR", Plain(I32)), ("COUNT", Plain(I64)),
+    ("LOGICAL1", Plain(I8)), ("LOGICAL2", Plain(I16)),
+    ("LOGICAL4", Plain(I32)), ("LOGICAL8", Plain(I64)),
+    ("COMPLEX32", Complex(F128)), ("LONG_DOUBLE_INT", Located(F80, I32)),
+    ("C_COMPLEX", Complex(F32)), ("C_LONG_DOUBLE_COMPLEX", Complex(F80)),
+    ("CXX_BOOL", Plain(U8)), ("CXX_COMPLEX", Complex(F32)), ("CXX_FLOAT_COMPLEX", Complex(F32)),
+    ("CXX_DOUBLE_COMPLEX", Complex(F64)), ("CXX_LONG_DOUBLE_COMPLEX", Complex(F80)),
 ];
 
 #[derive(Clone, Copy)]
@@ -85,7 +97,7 @@ macro_rules! with_type {
     ($number:expr, $t:ident => $any:expr) => { with_type!($number, $t => $any, $any) };
     ($number:expr, $t:ident => $integer:expr, $float:expr) => {
         with_type!(@ $number, $t, [I8 i8, I16 i16, I32 i32, I64 i64, U8 u8, U16 u16, U32 u32, U64 u64]
-            $integer, [F32 f32, F64 f64] $float)
+            $integer, [F32 f32, F64 f64, F80 Extended, F128 Quad] $float)
     };
     (@ $number:expr, $t:ident, $([$($name:ident $type:ty),*] $body:expr),*) => {
         match $number { $($($name => { type $t = $type; $body })*)* }
@@ -151,6 +163,17 @@ impl Element {
             Located(value, index) => (value.size(), Some(index.size())),
             Opaque(size) => (size, None),
         }
+    }
+
+    /// Zeroes the six unused bytes of each `long double` among packed items. They hold whatever was
+    /// there before, which may differ in a replay.
+    pub fn clear_padding(self, items: &mut Cow<'_, [u8]>) {
+        let step = match self {
+            Plain(F80) | Complex(F80) => F80.size(),
+            Located(F80, index) => F80.size() + index.size(),
+            _ => return,
+        };
+        items.to_mut().chunks_exact_mut(step).for_each(|it| it[10..F80.size()].fill(0));
     }
 
     /// Returns `None` if the operator does not apply to this element.

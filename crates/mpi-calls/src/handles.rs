@@ -61,6 +61,7 @@ handles!(
 );
 
 /// The live objects of one kind. The index of a removed object is used again.
+#[derive(Clone)]
 pub(crate) struct Table<H, T> {
     slots: Vec<Option<T>>,
     free: Vec<usize>,

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use crate::Result;
 use crate::arguments::{Choice, UserFunction};
 use crate::elements::Element;
+use crate::section::Section;
 
 /// Where the bytes of one item of a datatype lie. A message holds them packed, in this order.
 #[derive(Clone, Default)]
@@ -103,11 +104,33 @@ pub(crate) struct Buffer {
     address: *mut u8,
     count: usize,
     layout: Rc<Layout>,
+    /// If the items are the elements of a section, then that, and the address of its first.
+    section: Option<Rc<(Section, *mut u8)>>,
 }
 
 impl Buffer {
     pub fn new(data: Choice, count: usize, layout: Rc<Layout>) -> Result<Self> {
-        Ok(Self { address: data.address()?, count, layout })
+        let address = data.address()?;
+        Ok(Self { address, count, layout, section: data.section().map(|it| (it, address).into()) })
+    }
+
+    fn dense_start(&self) -> Option<*mut u8> {
+        let start = self.layout.dense_start(self.count).filter(|_| self.section.is_none())?;
+        Some(self.address.wrapping_offset(start))
+    }
+
+    /// Visits the address and length of each range, in the order of a message.
+    fn for_each_run(&self, mut visit: impl FnMut(*mut u8, usize)) {
+        let (layout, at) = (&self.layout, |start| self.address.wrapping_offset(start));
+        match self.section.as_deref() {
+            None => layout.for_each_run(self.count, |start, length| visit(at(start), length)),
+            Some((section, first)) => layout.for_each_run(self.count, |start, length| {
+                let start = at(start).addr().wrapping_sub(first.addr());
+                section.for_each_run(start, length, |at, length| {
+                    visit(first.wrapping_offset(at), length)
+                })
+            }),
+        }
     }
 
     pub fn shifted_by_bytes(self, bytes: isize) -> Self {
@@ -129,31 +152,35 @@ impl Buffer {
 
     /// The program's own memory, if the data has no gaps.
     pub fn as_dense(&mut self) -> Option<&mut [u8]> {
-        let start = self.address.wrapping_offset(self.layout.dense_start(self.count)?);
+        let start = self.dense_start()?;
         // SAFETY: the program gave this range to the call.
         Some(unsafe { std::slice::from_raw_parts_mut(start, self.size()) })
     }
 
     pub fn pack(&self) -> Cow<'_, [u8]> {
+        let mut packed = self.gather();
+        self.element().inspect(|it| it.clear_padding(&mut packed));
+        packed
+    }
+
+    fn gather(&self) -> Cow<'_, [u8]> {
         // SAFETY: the program gave each run to the call.
-        let run = |start, length| unsafe {
-            std::slice::from_raw_parts(self.address.wrapping_offset(start), length)
-        };
-        if let Some(start) = self.layout.dense_start(self.count) {
+        let run = |start: *mut u8, length| unsafe { std::slice::from_raw_parts(start, length) };
+        if let Some(start) = self.dense_start() {
             return run(start, self.size()).into();
         }
         let mut packed = Vec::with_capacity(self.size());
-        self.layout.for_each_run(self.count, |start, length| packed.extend(run(start, length)));
+        self.for_each_run(|start, length| packed.extend(run(start, length)));
         packed.into()
     }
 
     /// Fills the buffer as far as the data reaches.
     pub fn unpack(&self, mut data: &[u8]) {
-        self.layout.for_each_run(self.count, |start, length| {
+        self.for_each_run(|start, length| {
             let run;
             (run, data) = data.split_at(length.min(data.len()));
             // SAFETY: the program gave each run to the call.
-            unsafe { self.address.wrapping_offset(start).copy_from(run.as_ptr(), run.len()) }
+            unsafe { start.copy_from(run.as_ptr(), run.len()) }
         });
     }
 
@@ -168,7 +195,7 @@ impl Buffer {
         let mut storage = [(); 2].map(|()| vec![0_u128; most.abs_diff(least).div_ceil(16)]);
         let [left, right] = [0, 1].map(|side| {
             let address = storage[side].as_mut_ptr().cast::<u8>().wrapping_offset(-least);
-            let copy = Self { address, ..self.clone() };
+            let copy = Self { address, section: None, ..self.clone() };
             copy.unpack(values[side]);
             copy
         });

@@ -22,13 +22,17 @@ pub mod constants;
 mod elements;
 pub mod entry;
 pub mod handles;
+#[cfg(mpi_library)]
+mod heap;
 mod layout;
 mod matching;
 mod open_file;
 mod pending;
 mod reduction;
+mod section;
 mod state;
 mod trees;
+mod wide;
 
 pub use state::Mpi;
 

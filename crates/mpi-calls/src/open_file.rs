@@ -7,12 +7,15 @@ use std::rc::Rc;
 use std::{fs::File, io};
 
 use crate::Result;
+use crate::constants::MODE_RDONLY;
 use crate::elements::Element;
 use crate::layout::Layout;
 
 pub(crate) struct OpenFile {
     file: File,
-    path: PathBuf,
+    pub path: PathBuf,
+    /// The sum of `MPI_MODE_` flags with which it was opened.
+    pub mode: i32,
     /// The rank sees the bytes that `view` selects, when it is repeated from `origin` on.
     origin: i64,
     view: Rc<Layout>,
@@ -21,9 +24,9 @@ pub(crate) struct OpenFile {
 }
 
 impl OpenFile {
-    pub fn new(file: File, path: PathBuf) -> Self {
+    pub fn new(file: File, path: PathBuf, mode: i32, position: usize) -> Self {
         let view = Layout::of_element(Element::Opaque(1)).into();
-        Self { file, path, origin: 0, view, position: 0 }
+        Self { file, path, mode, origin: 0, view, position }
     }
 
     pub fn set_view(&mut self, origin: i64, view: Rc<Layout>) {
@@ -34,8 +37,32 @@ impl OpenFile {
         self.pass(data.len(), |file, range, offset| file.write_all_at(&data[range], offset))
     }
 
-    pub fn read(&mut self, into: &mut [u8]) -> Result {
-        self.pass(into.len(), |file, range, offset| file.read_exact_at(&mut into[range], offset))
+    /// Returns how many bytes came before the end of the file.
+    pub fn read(&mut self, into: &mut [u8]) -> Result<usize> {
+        let mut filled = 0;
+        self.pass(into.len(), |file, range, offset| {
+            while range.contains(&filled) {
+                let offset = offset + (filled - range.start) as u64;
+                match file.read_at(&mut into[filled..range.end], offset) {
+                    Ok(0) => break,
+                    Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                    count => filled += count?,
+                }
+            }
+            Ok(())
+        })?;
+        self.position -= into.len() - filled;
+        Ok(filled)
+    }
+
+    /// Makes the rank's writes durable. A file server may report their failure only now.
+    pub fn close(self) -> Result {
+        let synced = if self.mode & MODE_RDONLY == 0 { self.file.sync_all() } else { Ok(()) };
+        match synced {
+            // It is a device, such as `/dev/null`.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+            other => other.map_err(|error| format!("{}: {error}", self.path.display())),
+        }
     }
 
     /// Passes the next `size` bytes of the view. `access` gets each piece's range within those

@@ -1,10 +1,13 @@
 //! Combines two ranks' values.
 
-use crate::Result;
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use crate::arguments::UserFunction;
 use crate::elements::Operator;
 use crate::handles::Datatype;
 use crate::layout::Buffer;
+use crate::{Mpi, Result, entry};
 
 /// What an `MPI_Op` stands for.
 #[derive(Clone, Copy)]
@@ -19,6 +22,8 @@ pub(crate) struct Reduction {
     pub datatype: Datatype,
     /// This rank's contribution.
     pub input: Buffer,
+    /// What the calls of a program's own operator act on.
+    pub inner: Option<Rc<RefCell<Mpi>>>,
 }
 
 impl Reduction {
@@ -28,7 +33,8 @@ impl Reduction {
         let operator = match self.combiner {
             Combiner::Predefined(operator) => operator,
             Combiner::User(function) => {
-                return Ok(self.input.apply(function, self.datatype.into(), [&left, &right]));
+                let apply = || self.input.apply(function, self.datatype.into(), [&left, &right]);
+                return Ok(entry::within_operator(self.inner.clone(), apply));
             }
         };
         let done = self.input.element().and_then(|it| it.combine(operator, &left, &mut right));

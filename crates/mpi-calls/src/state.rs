@@ -62,11 +62,42 @@ impl Mpi {
         }
     }
 
+    /// The same objects, for the calls that a program's operator makes in the middle of another.
+    pub(crate) fn for_operator(&self) -> Self {
+        Self {
+            matcher: Matcher::new(Box::new(NoMessages)),
+            comms: self.comms.clone(),
+            groups: self.groups.clone(),
+            datatypes: self.datatypes.clone(),
+            operators: self.operators.clone(),
+            requests: Table::new([]),
+            files: Table::new([]),
+            ..*self
+        }
+    }
+
     pub(crate) fn buffer(&self, data: Choice, count: i32, datatype: Datatype) -> Result<Buffer> {
         Buffer::new(data, natural(count)?, self.datatypes.get(datatype)?.clone())
     }
 
     pub(crate) fn collective(&mut self, comm: Comm) -> Result<Collective<'_>> {
         Ok(Collective::begin(&mut self.matcher, self.comms.get(comm)?))
+    }
+}
+
+/// The standard lets an operator make any call that does not communicate.
+struct NoMessages;
+
+impl Transport for NoMessages {
+    fn send(&mut self, _: u32, _: &[&[u8]]) {
+        self.settle(false);
+    }
+
+    fn receive(&mut self, _: u32, _: &mut [u8]) -> Option<Vec<usize>> {
+        Some(self.settle(false))
+    }
+
+    fn settle(&mut self, _: bool) -> Vec<usize> {
+        stencil_mpi_rank::refuse("the function of an MPI_Op cannot send or receive")
     }
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use stencil_client::protocol::client::{JobSpec, Refusal};
-use stencil_client::{Cluster, DriverState, Error, Field, Job, Launch, Result};
+use stencil_client::{Cluster, DriverState, Error, FieldRef, Job, Launch, Result};
 use stencil_model::{Dtype, Edge, Edit, Grid, Layout, PartitionId, Reduce, Topology};
 use stencil_mpi_files as files;
 
@@ -91,7 +91,7 @@ pub fn drive(job: &mut Job, program: &Program, cluster: &Cluster, spec: &JobSpec
 }
 
 /// Ends an iteration, shows what it has printed, and returns for how long the ranks ran.
-fn end_and_show(job: &mut Job, printed: Field) -> Result<Duration> {
+fn end_and_show(job: &mut Job, printed: FieldRef) -> Result<Duration> {
     job.end_iteration()?;
     let mut ran = Duration::ZERO;
     for (_, printed) in job.fetch(printed)?.iter() {

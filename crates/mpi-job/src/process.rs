@@ -52,6 +52,7 @@ impl Process {
         command.env("GFORTRAN_UNBUFFERED_PRECONNECTED", "y").env("PWD", folder);
         command.env(VARIABLE, format!("{VERSION} {rank} {ranks}"));
         stencil_mpi_image::configure(&mut command)?;
+        spawn::align_stack(&mut command);
         let (streams, file) = (Streams::attach(&mut command)?, memory_file("stencil-mpi-image")?);
         file.write_all_at(image, 0)?;
         let descriptors = [(host.file.as_fd(), SEGMENT_FD), (file.as_fd(), IMAGE_FD)];

@@ -4,6 +4,7 @@
 //! that core's CPU. And a process has gone before a later one can take over its rings.
 #![allow(unsafe_code)]
 
+use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::process::CommandExt;
@@ -47,6 +48,23 @@ pub fn spawn(mut command: Command, descriptors: [(BorrowedFd<'_>, RawFd); 2]) ->
     // SAFETY: `set_up` makes only system calls, and allocates nothing.
     unsafe { command.pre_exec(set_up) };
     after_kills(move || command.spawn())
+}
+
+/// Pads a command's environment, which lies above its stack. Arrays on the stack are then aligned
+/// alike under every worker, and libraries that order their sums by that give the same bits.
+pub fn align_stack(command: &mut Command) {
+    const NAME: &str = "STENCIL_MPI_PADDING";
+    const ALIGNMENT: usize = 256;
+    let mut all = BTreeMap::from_iter(std::env::vars_os().map(|it| (it.0, Some(it.1.len()))));
+    all.extend(command.get_envs().map(|(name, value)| (name.into(), value.map(|it| it.len()))));
+    all.retain(|_, it| it.is_some());
+    // Linux rounds the strings and the pointers to 16 bytes apart, so the count must be even.
+    let names = Vec::from_iter((all.len() % 2..2).map(|it| format!("{NAME}_{it}")));
+    all.extend(names.iter().map(|it| (it.into(), Some(0))));
+    let extra = "=\0".len() + size_of::<usize>();
+    let bytes: usize = all.iter().map(|(name, len)| name.len() + len.unwrap_or(0) + extra).sum();
+    command.envs(names.iter().map(|it| (it, "")));
+    command.env(&names[0], "-".repeat(bytes.next_multiple_of(ALIGNMENT) - bytes));
 }
 
 /// Does `work` once all the processes that have been killed are gone.

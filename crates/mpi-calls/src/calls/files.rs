@@ -29,21 +29,32 @@ pub fn file_open(
     _info: Info,
     fh: Out<File>,
 ) -> Result {
-    let access = amode & !MODE_CREATE;
+    let options = MODE_CREATE | MODE_EXCL | MODE_APPEND | MODE_DELETE_ON_CLOSE | MODE_UNIQUE_OPEN;
+    let (access, has) = (amode & !options, |flag| amode & flag != 0);
+    ensure!(!has(MODE_SEQUENTIAL), "Stencil has none of the calls that MPI_MODE_SEQUENTIAL allows");
     ensure!([MODE_RDONLY, MODE_WRONLY, MODE_RDWR].contains(&access), "there is no mode {amode}");
     let (comm, path) =
         (mpi.comms.get(comm)?.clone(), PathBuf::from(OsStr::from_bytes(filename.get())));
+    // The rank may change its working directory before it closes the file.
+    let path = std::path::absolute(&path).unwrap_or(path);
     let open = |may_create: bool| {
         let mut options = fs::File::options();
         options.read(access != MODE_WRONLY).write(access != MODE_RDONLY).create(may_create);
+        options.create_new(may_create && has(MODE_EXCL));
         options.open(&path).map_err(|error| format!("{}: {error}", path.display()))
     };
     // Only the first rank creates the file, after all have arrived and before the others open it.
     synchronize(mpi, &comm)?;
-    let first = (comm.rank == 0).then(|| open(amode != access)).transpose()?;
+    let first = (comm.rank == 0).then(|| open(has(MODE_CREATE))).transpose()?;
     synchronize(mpi, &comm)?;
     let file = first.map_or_else(|| open(false), Ok)?;
-    fh.set(mpi.files.add((comm, OpenFile::new(file, path))));
+    let mut position = 0;
+    if has(MODE_APPEND) {
+        position = file.metadata().map_err(|error| format!("{}: {error}", path.display()))?.len();
+        // No rank writes before all have seen the length.
+        synchronize(mpi, &comm)?;
+    }
+    fh.set(mpi.files.add((comm, OpenFile::new(file, path, amode, position as usize))));
     Ok(())
 }
 
@@ -75,7 +86,6 @@ pub fn file_write_all(
     complete(mpi, fh, data.len(), status)
 }
 
-/// Reading past the end of the file is an error.
 pub fn file_read_all(
     mpi: &mut Mpi,
     fh: File,
@@ -84,13 +94,21 @@ pub fn file_read_all(
 ) -> Result {
     let buffer = mpi.buffer(buf, count, datatype)?;
     let mut data = vec![0; buffer.size()];
-    mpi.files.get_mut(fh)?.1.read(&mut data)?;
+    let size = mpi.files.get_mut(fh)?.1.read(&mut data)?;
+    data.truncate(size);
     buffer.unpack(&data);
     complete(mpi, fh, data.len(), status)
 }
 
 pub fn file_close(mpi: &mut Mpi, fh: Out<File>) -> Result {
     let (comm, file) = mpi.files.remove(fh.replace(FILE_NULL))?;
-    drop(file);
+    let doomed = (file.mode & MODE_DELETE_ON_CLOSE != 0).then(|| file.path.clone());
+    file.close()?;
+    if let Some(path) = doomed {
+        synchronize(mpi, &comm)?;
+        if comm.rank == 0 {
+            fs::remove_file(&path).map_err(|error| format!("{}: {error}", path.display()))?;
+        }
+    }
     synchronize(mpi, &comm)
 }

@@ -1,5 +1,7 @@
 //! The collectives that combine values. All use the order that `trees` describes.
 
+use std::rc::Rc;
+
 use super::prelude::*;
 use crate::pending::Pending;
 use crate::reduction::{Combiner, Reduction};
@@ -7,7 +9,9 @@ use crate::reduction::{Combiner, Reduction};
 fn reduction(mpi: &Mpi, (sendbuf, recvbuf, count, datatype, op): Operands) -> Result<Reduction> {
     let input =
         mpi.buffer(if sendbuf.is_in_place() { recvbuf } else { sendbuf }, count, datatype)?;
-    Ok(Reduction { combiner: *mpi.operators.get(op)?, datatype, input })
+    let combiner = *mpi.operators.get(op)?;
+    let inner = matches!(combiner, Combiner::User(_)).then(|| Rc::new(mpi.for_operator().into()));
+    Ok(Reduction { combiner, datatype, input, inner })
 }
 
 fn combine(mpi: &mut Mpi, reduction: &Reduction, comm: Comm) -> Result<Vec<u8>> {
