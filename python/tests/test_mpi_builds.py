@@ -3,11 +3,12 @@
 import os
 import re
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 from mpi_lab import build, build_loop
-from support import run
+from support import PATIENCE_S, run
 
 
 @pytest.mark.parametrize("name", ["libstencil_mpi.a", "mpi.h", "*"])
@@ -145,3 +146,16 @@ def test_arrays_are_aligned_as_in_the_reference_run(cluster, tmp_path):
     printed, _ = cluster.run("mpirun", "--checkpoint-every", 0.1, "-n", 2, "./model", cwd=tmp_path)
     for more in {"ONE": "1"}, {"ONE": "1" * 40, "TWO": "2"}:
         assert reference(tmp_path, env=os.environ | more)[0].split() == printed.split()
+
+
+def test_the_words_after_the_program_are_its_own(tmp_path):
+    build_loop(tmp_path, before="puts(argv[2])", each="break")
+    (tmp_path / "stencil.toml").write_text("[mpirun]\nranks = 1")
+    line = "mpirun --config stencil.toml --reference ./model --config model.toml"
+    assert run(*line.split(), cwd=tmp_path)[0] == "model.toml\n"
+
+
+def test_a_reference_run_raises_its_limit_on_open_files(tmp_path):
+    build_loop(tmp_path, each="break")
+    line = 'ulimit -Sn 1024 && exec "$0" -m stencil mpirun --reference -n 350 ./model'
+    subprocess.run(["sh", "-c", line, sys.executable], cwd=tmp_path, check=True, timeout=PATIENCE_S)

@@ -15,7 +15,7 @@ use crate::commands::CommandLine;
 /// Parses `args`, filling in what they leave out.
 pub(crate) fn parse(args: Vec<OsString>) -> Result<CommandLine, clap::Error> {
     let mut command = CommandLine::command();
-    if let Some(path) = config_path(&args) {
+    if let Some(path) = config_path(own_words(&command, &args)) {
         command = apply_file(command, &path).map_err(|why| {
             clap::Error::raw(ErrorKind::InvalidValue, format!("in {}: {why}\n", path.display()))
         })?;
@@ -26,6 +26,18 @@ pub(crate) fn parse(args: Vec<OsString>) -> Result<CommandLine, clap::Error> {
         }
     }
     CommandLine::from_arg_matches(&command.try_get_matches_from(args)?)
+}
+
+/// Leaves out the words that `mpirun` passes to its program, or `mpicc` to its compiler.
+fn own_words<'a>(command: &Command, args: &'a [OsString]) -> &'a [OsString] {
+    let matches =
+        command.clone().ignore_errors(true).try_get_matches_from(args).unwrap_or_default();
+    let passed = match matches.subcommand() {
+        Some(("mpirun", inner)) => inner.get_raw("command"),
+        Some(("mpicc" | "mpif90", inner)) => inner.get_raw("arguments"),
+        _ => None,
+    };
+    &args[..args.len() - passed.map_or(0, |it| it.len())]
 }
 
 /// Finds the config file without the parser, because the file supplies the parser's defaults.

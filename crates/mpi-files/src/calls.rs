@@ -165,6 +165,11 @@ pub unsafe fn make(call: Call, recorder: Option<&mut Recorder>) -> Result<isize>
             {
                 let kept = recorder.keep_bytes(handle, identity(&status), range);
                 kept.with_context(|| cannot_undo(&handle()))?;
+            } else if matches!(bytes, Bytes::Nothing) && handle().is_dir() {
+                recorder
+                    .keep_name(&handle().read_link()?)
+                    .with_context(|| cannot_undo(&handle()))?;
+                recorder.store().check_gate()?;
             }
         }
         (

@@ -51,7 +51,15 @@ pub fn create(
     match path.symlink_metadata() {
         Ok(_) => refuse(Errno::EXIST),
         Err(error) if error.kind() != ErrorKind::NotFound => refuse(error),
-        Err(_) => staged(path, recorder, |stage, path| stage.create(path, make)),
+        Err(_) => {
+            let made = staged(path, recorder, |stage, path| stage.create(path, make))?;
+            ensure!(
+                !made.as_ref().is_err_and(|it| it.kind() == ErrorKind::CrossesDevices),
+                "no file can be moved between its folder and the job's hidden one, as under a \
+                 project quota"
+            );
+            Ok(made)
+        }
     }
 }
 

@@ -1,22 +1,24 @@
 //! What a rank writes down before it changes a file.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use stencil_model::files::Version;
 use stencil_paths::{Versions, is_exempt};
 
+use crate::descriptors::link_to;
 use crate::inputs;
 use crate::nameless::{self, StandIns};
 use crate::outputs::Outputs;
 use crate::stage::{self, Stage};
 use crate::store::{
-    self, BLOCK_BYTES, KeptFile, Original, Period, Store, if_there, is_there, sync, unless,
+    self, BLOCK_BYTES, KeptFile, Original, Period, Store, if_there, is_own, is_there, sync, unless,
 };
 use crate::sums::{Blocks, Remembered};
 
@@ -254,8 +256,59 @@ impl Recorder {
             return Ok(Original::Folder { mode: status.mode() });
         }
         let kept = self.store.gated(&store::place_of_file(folder, status.ino()));
-        unless(ErrorKind::AlreadyExists, fs::hard_link(path, kept))?;
-        KeptFile::of(&status).map(Original::File)
+        let inode = match unless(ErrorKind::AlreadyExists, fs::hard_link(path, kept)) {
+            Err(error) if error.raw_os_error() == Some(libc::EPERM) && !is_own(&status) => {
+                self.keep_copy(folder, path, &status)?
+            }
+            linked => linked.map(|()| status.ino())?,
+        };
+        Ok(Original::File(KeptFile { inode, ..KeptFile::of(&status)? }))
+    }
+
+    /// Linux allows no link to another account's file that the user cannot write, although the user
+    /// may remove it. Returns the inode of a copy.
+    fn keep_copy(&self, folder: &Path, path: &Path, status: &Metadata) -> io::Result<u64> {
+        let folder = self.store.gated(folder);
+        let draft = folder.join(format!("draft-{}", self.rank));
+        if status.is_file() {
+            fs::copy(path, &draft)?;
+            File::open(&draft)?.set_modified(status.modified()?)?;
+            sync(&draft)?;
+        } else {
+            std::os::unix::fs::symlink(path.read_link()?, &draft)?;
+        }
+        let inode = draft.symlink_metadata()?.ino();
+        fs::rename(draft, store::place_of_file(&folder, inode)).map(|()| inode)
+    }
+
+    /// Opens a file again that the rank made with a mode, or gave one, which now forbids that.
+    pub fn open_despite_mode<T>(
+        &mut self,
+        path: &Path,
+        open: impl Fn() -> io::Result<T>,
+    ) -> Result<T> {
+        const OWNERS: u32 = 0o600;
+        const TRIES_MAX: usize = 1000;
+        // Another rank may be lending the same bits, and take them back at any moment.
+        for _ in 0..TRIES_MAX {
+            let error = match open() {
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => error,
+                opened => return Ok(opened?),
+            };
+            let file = File::options().read(true).custom_flags(libc::O_PATH).open(path)?;
+            let (status, handle) = (file.metadata()?, link_to(file.as_raw_fd() as usize));
+            ensure!(is_own(&status) && status.is_file(), error);
+            if status.mode() & OWNERS != OWNERS {
+                self.keep_bytes(|| handle.clone(), (status.dev(), status.ino()), 0..0)?;
+                let set = |mode| fs::set_permissions(&handle, Permissions::from_mode(mode));
+                let opened = set(status.mode() | OWNERS).map(|()| open())?;
+                set(status.mode())?;
+                if opened.is_ok() {
+                    return Ok(opened?);
+                }
+            }
+        }
+        Ok(open()?)
     }
 
     /// Keeps a file's length, and its `bytes`, before they change. `handle` is any path to it, such

@@ -38,6 +38,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::{Access, AtFlags, CWD, StatxFlags, access, statx, syncfs};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stencil_model::files::Version;
@@ -247,7 +248,18 @@ impl Store {
 
 /// The job's store for the files in `folder`, if the user can write there or anywhere above.
 pub fn root_for(folder: &Path, job: u64) -> Option<PathBuf> {
-    outermost(folder, &format!("{PREFIX}{job:016x}"))
+    let name = format!("{PREFIX}{job:016x}");
+    let outer = outermost(folder, &name)?;
+    // No link or rename can leave a mount, even for another of the same file system.
+    let mount = |it: &Path| statx(CWD, it, AtFlags::empty(), StatxFlags::MNT_ID).ok();
+    let mounts = folder.ancestors().filter_map(|it| Some((it, mount(it)?.stx_mnt_id)));
+    let own = mounts.clone().next().map(|it| it.1);
+    if mount(outer.parent()?).map(|it| it.stx_mnt_id) == own {
+        return Some(outer);
+    }
+    let within = mounts.take_while(|it| Some(it.1) == own).map(|it| it.0);
+    let writable = within.filter(|it| access(*it, Access::WRITE_OK).is_ok());
+    writable.map(|it| it.join(&name)).filter(|it| is_trusted(it)).last()
 }
 
 pub fn place_of_note(folder: &Path, kind: &str, path: &Path) -> PathBuf {
@@ -301,6 +313,11 @@ pub fn number_for(name: &Path) -> u64 {
     u64::from_str_radix(&name_for(name)[..16], 16).expect("it is hexadecimal")
 }
 
+/// Whether it belongs to this process's account.
+pub fn is_own(status: &fs::Metadata) -> bool {
+    status.uid() == rustix::process::geteuid().as_raw()
+}
+
 pub fn is_there(path: &Path) -> bool {
     path.symlink_metadata().is_ok()
 }
@@ -311,5 +328,11 @@ pub fn make_folder(path: &Path) -> io::Result<()> {
 }
 
 pub fn sync(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
+    match File::open(path) {
+        // The user may write to it, but not read it.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+            Ok(syncfs(path.ancestors().find_map(|it| File::open(it).ok()).ok_or(error)?)?)
+        }
+        file => file?.sync_all(),
+    }
 }

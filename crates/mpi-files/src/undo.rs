@@ -15,7 +15,7 @@ use stencil_paths::stores::is_in_folder;
 use crate::notes::Histories;
 use crate::plan::{self, cannot_put_back as why};
 use crate::stage::{self, Stage};
-use crate::store::{BLOCK_BYTES, KeptFile, Original, Store, if_there, sync, unless};
+use crate::store::{BLOCK_BYTES, KeptFile, Original, Store, if_there, is_own, sync, unless};
 use crate::{exports, inputs, merging};
 
 /// Starts an attempt: fences the earlier ones, and undoes what their ranks did from `epoch` on. No rank
@@ -49,6 +49,14 @@ struct Undo<'a> {
 
 impl Undo<'_> {
     fn put_back(&mut self, names: &BTreeMap<PathBuf, (PathBuf, Original)>) -> Result<()> {
+        let modes = Vec::from_iter(names.iter().filter_map(|(path, it)| match it.1 {
+            Original::Folder { mode } => Some((path, mode)),
+            _ => None,
+        }));
+        // A folder's own mode may forbid the changes in it, so that is set last.
+        for &(path, mode) in modes.iter().filter(|it| is_in_folder(it.0)) {
+            _ = self.set_folders_mode(path, mode | 0o700);
+        }
         // A renamed file gets its old name before it loses the new one, unless that is in the way.
         let mut later = Vec::new();
         for (path, (root, original)) in names {
@@ -71,7 +79,18 @@ impl Undo<'_> {
         }
         let folders = BTreeSet::from_iter(names.keys().filter_map(|it| it.parent()));
         folders.iter().for_each(|it| stage::remove_drafts(self.store, it));
+        for &(path, mode) in modes.iter().rev() {
+            self.set_folders_mode(path, mode).with_context(|| why(path))?;
+        }
         Ok(folders.into_iter().try_for_each(|it| if_there(sync(it)).map(drop))?)
+    }
+
+    fn set_folders_mode(&self, path: &Path, mode: u32) -> io::Result<()> {
+        let status = path.symlink_metadata()?;
+        if status.is_dir() && status.mode() != mode {
+            fs::set_permissions(self.store.gated(path), Permissions::from_mode(mode))?;
+        }
+        Ok(())
     }
 
     fn restore(&mut self, path: &Path, root: &Path, original: Original) -> Result<()> {
@@ -79,17 +98,24 @@ impl Undo<'_> {
         let stage = || Stage::open(store, root, 0);
         match original {
             Original::Absent => {}
-            Original::Folder { mode } => {
+            Original::Folder { .. } => {
                 if found.is_none() {
                     stage()?.create(path, |it| fs::create_dir(it))?;
-                }
-                if path.symlink_metadata()?.mode() != mode {
-                    fs::set_permissions(store.gated(path), Permissions::from_mode(mode))?;
                 }
             }
             Original::File(kept) => {
                 let source = self.restore_contents(root, kept)?;
-                if found.map(|it| it.ino()) != Some(source.symlink_metadata()?.ino()) {
+                let source_status = source.symlink_metadata()?;
+                // Another account's file is kept as a copy, and stays if the ranks failed to move it.
+                let is_in_place = |it: fs::Metadata| {
+                    let is_alike = |it| KeptFile { inode: kept.inode, ..it } == kept;
+                    let is_original = source_status.ino() == kept.inode && !is_own(&it);
+                    it.ino() == source_status.ino()
+                        || (is_original
+                            && is_own(&source_status)
+                            && KeptFile::of(&it).is_ok_and(is_alike))
+                };
+                if !found.is_some_and(is_in_place) {
                     stage()?.replace(path, |it| fs::hard_link(source, it))?;
                 }
             }

@@ -17,6 +17,8 @@ use crate::{Context, Error, Result};
 
 /// Ranks get this variable without being asked, since their libraries may not be found otherwise.
 const LIBRARY_PATH: &str = "LD_LIBRARY_PATH";
+/// A reference run holds each rank's two streams, and the file for its images.
+const FILES_PER_RANK: u64 = 3;
 const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -54,6 +56,7 @@ fn drive(args: &Args, program: Program, context: &Context) -> Result<()> {
         return Err(Error::bad_input("--resume-from needs --cluster and --name"));
     }
     let Some(site) = args.job.site(context)? else {
+        crate::host::require_files(FILES_PER_RANK * u64::from(program.ranks))?;
         return stencil_mpi_job::run_reference(program).map_err(Error::failed);
     };
     let mut spec = args.job.spec("mpi");

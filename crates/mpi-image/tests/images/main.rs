@@ -5,6 +5,7 @@ mod files;
 mod job;
 #[cfg(target_arch = "x86_64")]
 mod late;
+mod modes;
 mod operations;
 mod process;
 
@@ -35,7 +36,7 @@ fn main() {
     if let Ok(role) = std::env::var("RANK_ROLE") {
         return process::ROLES.iter().chain(job::ROLES).find(|it| it.0 == role).unwrap().1();
     }
-    let tests = process::TESTS.iter().chain(files::TESTS);
+    let tests = process::TESTS.iter().chain(files::TESTS).chain(modes::TESTS);
     #[cfg(target_arch = "x86_64")]
     let tests = tests.chain(late::TESTS);
     let trials = tests.map(|&(name, test)| {

@@ -59,6 +59,10 @@ impl Model {
             ["rmdir", path] => fs::remove_dir(path).unwrap(),
             ["symlink", target, path] => symlink(target, path).unwrap(),
             ["chmod", path] => fs::set_permissions(path, PermissionsExt::from_mode(0o400)).unwrap(),
+            ["fchmod", path, mode] => {
+                let mode = PermissionsExt::from_mode(u32::from_str_radix(mode, 8).unwrap());
+                File::open(path).and_then(|it| it.set_permissions(mode)).unwrap()
+            }
             ["link", old, new] => fs::hard_link(old, new).unwrap(),
             _ => panic!("no such order: {words:?}"),
         }
