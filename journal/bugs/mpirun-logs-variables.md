@@ -6,8 +6,8 @@
 
 **Cause:** The variables were part of the kernel's settings. For the same reason a rerun with another `LD_LIBRARY_PATH` was refused.
 
-**Fix:** No value is logged. The first driver writes them to a file with the mode 0600 in the job's private store, which workers read when
-they start a rank.
+**Fix:** No value is logged. The first driver writes them to a file in the job's store, which only it and [its
+workers](mpirun-under-another-account.md) can reach.
 
 **Cost:** The values stay in the store for as long as that is kept.
 

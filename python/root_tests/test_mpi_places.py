@@ -48,3 +48,27 @@ def test_ranks_make_files_in_a_bind_mount(folder):
     line = *STENCIL, "mpirun", "-n", "1", "-x", "WORD=yes", "../model"
     run("unshare", "-m", "sh", "-c", script, "sh", *line)
     assert (folder / "real/result").read_text() == "yes"
+
+
+# The interpreter may lie where only root can read it.
+AS_NOBODY = f"""
+import os, sys
+from stencil.__main__ import main
+os.setgroups([]), os.setgid({NOBODY}), os.setuid({NOBODY})
+sys.exit(main())
+"""
+
+
+def test_a_job_runs_on_nodes_of_another_account(folder):
+    run(*STENCIL, "up", "--cluster=lab", "--machines=1", "--cores=1")
+    try:
+        os.mkdir("users", 0o700)
+        copies = [shutil.copy(f"lab/{it}", "users") for it in ("client.access", "controllers")]
+        for path in "users", *copies:
+            os.chown(path, NOBODY, NOBODY)
+        line = sys.executable, "-c", AS_NOBODY, "mpirun", "--cluster=users", "-n", "1", "-x"
+        assert run(*line, "WORD=no", "./model", "fails", code=1) == "written\n"
+        assert run(*line, "WORD=yes", "./model") == "written\n"
+    finally:
+        run(*STENCIL, "down", "--cluster=lab")
+    assert (folder / "result").read_text() == "yes"

@@ -4,16 +4,15 @@
 //! Its attempts outrank all earlier ones, so a resume is a rollback.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsString;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::symlink;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
+use crate::Mailbox;
 use crate::store::{Period, Store, entries, is_there, make_folder, number_for, sync, unless};
-use crate::variables;
 
 /// An attempt's number has its job's generation above this many bits.
 const ATTEMPT_BITS: u32 = u32::BITS;
@@ -26,16 +25,16 @@ pub fn generation_of(attempt: u64) -> u64 {
 /// Enters `job` in the store of the job `first`, from which it descends, or else makes its own.
 /// Nothing else makes one, so a process that wakes after the job has ended can change no file.
 pub fn prepare(working_directory: &Path, first: u64, job: u64) -> Result<()> {
-    prepare_with(working_directory, first, job, &[])
+    enter(working_directory, first, job, |_| Ok(())).map(drop)
 }
 
-/// The same, for a job whose ranks are given [`variables`].
-pub fn prepare_with(
+/// The same, and returns the store. That is first given to `if_new`, unless it knows the job.
+pub(crate) fn enter(
     working_directory: &Path,
     first: u64,
     job: u64,
-    given: &[(OsString, OsString)],
-) -> Result<()> {
+    if_new: impl Fn(&Path) -> Result<()>,
+) -> Result<PathBuf> {
     let root = Store::find(working_directory, first, 0)?.root;
     if job == first {
         make_folder(&root)?;
@@ -51,14 +50,14 @@ pub fn prepare_with(
     );
     for place in (0_u32..).map(|generation| root.join(format!("job-{generation}"))) {
         if !is_there(&place) {
-            variables::keep(&root, first, job, given)?;
+            if_new(&root)?;
             unless(ErrorKind::AlreadyExists, symlink(job.to_string(), &place))?;
         }
         if place.read_link()? == job.to_string() {
             break;
         }
     }
-    Ok(root.ancestors().take(2).try_for_each(sync)?)
+    Ok(root.ancestors().take(2).try_for_each(sync).map(|()| root)?)
 }
 
 /// The store's number for the first attempt of a job that has been [prepared](prepare).
@@ -113,10 +112,16 @@ pub fn note_needs(
     let root = Store::find(working_directory, first, attempt)?.root;
     let exports = exports.iter().map(|it| ("export", number_for(it.0.as_ref()), it.1));
     let saved = saved.map(|epoch| ("saved", generation_of(attempt), epoch));
-    Ok(exports.chain(saved).try_for_each(|(kind, key, epoch)| mark(&root, kind, key, epoch))?)
+    for folder in Mailbox::find_open(&root, job)?.iter().chain([&root]) {
+        exports
+            .clone()
+            .chain(saved)
+            .try_for_each(|(kind, key, epoch)| mark(folder, kind, key, epoch))?;
+    }
+    Ok(())
 }
 
-fn mark(root: &Path, kind: &str, key: u64, epoch: u64) -> io::Result<()> {
+pub(crate) fn mark(root: &Path, kind: &str, key: u64, epoch: u64) -> io::Result<()> {
     unless(ErrorKind::AlreadyExists, symlink("-", root.join(format!("{kind}-{key}-{epoch}"))))?;
     sync(root)
 }

@@ -22,7 +22,7 @@ mod exports;
 pub mod fuzzing;
 pub mod identities;
 mod inputs;
-pub mod last_words;
+mod mailbox;
 mod merging;
 pub mod nameless;
 #[cfg(target_arch = "x86_64")]
@@ -39,7 +39,6 @@ mod system_call;
 #[cfg(target_arch = "x86_64")]
 mod trap;
 mod undo;
-pub mod variables;
 
 use std::ops::Range;
 use std::os::fd::RawFd;
@@ -47,9 +46,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
 pub use descriptors::note_standard_streams;
-pub use exports::{
-    check_descent, forget, generation_of, note_needs, number_attempt, prepare, prepare_with,
-};
+pub use exports::{check_descent, forget, generation_of, note_needs, number_attempt, prepare};
+pub use mailbox::{Mailbox, Variables};
 pub use merging::prune;
 pub use plan::would_put_back;
 pub use recorder::Recorder;

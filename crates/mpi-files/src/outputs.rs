@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -61,7 +62,7 @@ impl Outputs {
     }
 
     pub fn write(&self, place: &Path) -> io::Result<()> {
-        let mut file = File::create_new(place)?;
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(place)?;
         file.write_all(&postcard::to_stdvec(self).map_err(io::Error::other)?)?;
         file.sync_all()
     }

@@ -3,8 +3,8 @@
 //! ```text
 //! .stencil-ranks-JOB/
 //!     job-GENERATION                 the id of JOB, or of a job that descends from it
-//!     variables-ID                   the environment variables that its driver gave that job
-//!     printed-ID-EPOCH-RANK          what a rank printed as that job failed
+//!     mailbox-ID-SECRET/             see `mailbox.rs`
+//!     driver                         a link to the driver's store, if that is another account's
 //!     resumed-GENERATION-EPOCH       that job began from an export of this epoch
 //!     saved-GENERATION-EPOCH         it needs no earlier epoch, but for its exports
 //!     export-SERIES-EPOCH            an export needs this epoch

@@ -35,21 +35,20 @@ pub fn drive(job: &mut Job, program: &Program, cluster: &Cluster, spec: &JobSpec
         };
         [budget, first] = numbers;
     }
-    let prepared = files::prepare_with(folder, first, id, &program.variables);
-    // The log of a job that an earlier release began has its variables, and no phase of checks.
-    let has_old_log = match prepared.and_then(|()| files::variables::read(folder, first, id)) {
-        Ok(variables) => variables.is_none(),
-        Err(error) => {
+    let mailbox =
+        files::Mailbox::prepare(folder, first, id, &program.variables).map_err(|error| {
             let why = format!("{error:#}");
             job.fail(&why);
-            return Err(Refusal::Invalid(why).into());
-        }
-    };
+            Refusal::Invalid(why)
+        })?;
+    // The log of a job that an earlier release began has its variables, and no phase of checks.
+    let has_old_log = mailbox.is_none();
     let variables = if has_old_log { program.variables.clone() } else { Vec::new() };
-    let program = Program { variables, ..program.clone() };
+    let mut config = encode((Program { variables, ..program.clone() }, first));
+    config.extend(mailbox.iter().flat_map(|it| it.0.as_os_str().as_encoded_bytes()));
     let checkpoint_every = spec.checkpoint_every_ms.map(Duration::from_millis);
     let mut exports = ExportWatch::new(cluster, &spec.name, checkpoint_every);
-    let kernel = job.builtin_with(kernel::NAME, encode((program, first)))?;
+    let kernel = job.builtin_with(kernel::NAME, config)?;
     let phase = |phase: u64| Launch::new(kernel).writes(images).param(phase).reduce(Reduce::Sum);
     let wanted = checkpoint_every.map_or(pace::ITERATION, |every| pace::ITERATION.min(every / 4));
     loop {
@@ -66,15 +65,16 @@ pub fn drive(job: &mut Job, program: &Program, cluster: &Cluster, spec: &JobSpec
         let epoch = job.iteration().0;
         let ran = end_and_show(job, printed).inspect_err(|error| {
             if matches!(error, Error::Failed(_)) {
-                let texts = files::last_words::collect(folder, first, id, epoch);
+                let texts = mailbox.iter().flat_map(|it| it.last_words(epoch));
                 // The job's failure is what its user must hear of.
-                _ = texts.iter().flatten().try_for_each(|it| output::show(it));
+                _ = texts.flatten().try_for_each(|it| output::show(&it));
             }
         })?;
         if job.read(has_ended)?.u64() != 0 {
             let knows_exports = exports.update(folder, first, id);
             job.finish()?;
-            if knows_exports {
+            // A resumed job's export still needs the store.
+            if knows_exports && first == id {
                 files::forget(folder, first);
             }
             return Ok(());

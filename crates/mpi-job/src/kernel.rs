@@ -1,6 +1,8 @@
 //! The built-in kernel whose residents are ranks.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
@@ -38,12 +40,13 @@ pub const RUN: u64 = 2;
 /// Adds the kernel to those that workers have.
 pub fn register(registry: &mut Registry) {
     registry.add_configured(NAME, |config| {
-        let (program, first_job) =
-            postcard::from_bytes(config).map_err(|error| error.to_string())?;
+        let ((program, first_job), path) =
+            postcard::take_from_bytes(config).map_err(|error| error.to_string())?;
         let host = Host::new(program).map_err(|error| Failure::from(error).on_worker())?;
         Ok(Ranks {
             host: host.into(),
             first_job,
+            mailbox: (!path.is_empty()).then(|| files::Mailbox(OsStr::from_bytes(path).into())),
             attempt: OnceLock::new(),
             here: Mutex::default(),
             latest: Mutex::default(),
@@ -54,10 +57,12 @@ pub fn register(registry: &mut Registry) {
 /// One worker's ranks. A rollback loads the kernel afresh, so this lasts for one attempt.
 struct Ranks {
     host: Arc<Host>,
-    /// The job that made the store of the ranks' files.
+    /// The first of the jobs that have led to this one by exports.
     first_job: u64,
-    /// That store's number for this attempt.
-    attempt: OnceLock<u64>,
+    /// A job that an earlier release began has none.
+    mailbox: Option<files::Mailbox>,
+    /// The id of the store of the ranks' files, and its number for this attempt.
+    attempt: OnceLock<(u64, u64)>,
     here: Mutex<BTreeMap<u32, Weak<SharedProcess>>>,
     /// The latest iteration to be run.
     latest: Mutex<Option<(Iteration, Outcome)>>,
@@ -110,66 +115,69 @@ impl Ranks {
         self.host.program.folder.as_ref()
     }
 
-    fn attempt(&self, lineage: &Lineage) -> Result<u64, Failure> {
+    fn attempt(&self, lineage: &Lineage) -> Result<(u64, u64), Failure> {
         if let Some(&attempt) = self.attempt.get() {
             return Ok(attempt);
         }
-        let Lineage { job, attempt, .. } = *lineage;
+        let (mut store, mut job) = (self.first_job, lineage.job);
         let is_current = || stencil_kernels::is_current(*lineage);
-        let number =
-            files::number_attempt(self.folder(), self.first_job, job, attempt, is_current)?;
-        Ok(*self.attempt.get_or_init(|| number))
+        if let Some(mailbox) = &self.mailbox
+            && mailbox.is_foreign()?
+        {
+            // The driver's store has taken the plain id.
+            (store, job) = (!store, !job);
+            mailbox.prepare_own_store(self.folder(), store, job)?;
+        }
+        let number = files::number_attempt(self.folder(), store, job, lineage.attempt, is_current)?;
+        Ok(*self.attempt.get_or_init(|| (store, number)))
     }
 
-    fn start(&self, id: u32, image: &[u8], lineage: &Lineage) -> Result<Process, Failure> {
-        let variables = files::variables::read(self.folder(), self.first_job, lineage.job)?;
+    fn start(&self, id: u32, image: &[u8]) -> Result<Process, Failure> {
+        let variables = self.mailbox.as_ref().map(|it| it.variables()).transpose()?;
         Process::start(&self.host, id, image, &variables.unwrap_or_default())
     }
 
     /// Checks the image of a rank that an earlier attempt saved.
-    fn check(&self, task: &Task<'_>, attempt: u64, lineage: &Lineage) -> Result<(), Failure> {
+    fn check(&self, task: &Task<'_>, order: Order) -> Result<(), Failure> {
+        let Order { job, attempt, .. } = order;
         let stored = stored_in(task).filter(|it| it.0 != attempt && !it.1.is_empty());
         let Some((saved_by, image)) = stored else { return Ok(()) };
         // If the store cannot tell, then the rollback fails, and says why.
         let will_change = |path: &Path| {
-            files::would_put_back(self.folder(), self.first_job, task.iteration.0, path)
-                .unwrap_or(true)
+            files::would_put_back(self.folder(), job, task.iteration.0, path).unwrap_or(true)
         };
         let can_be_tried = Fingerprint::of_image(image)?
             .check_machine_except(will_change)
             .map_err(Failure::of_unlike_machine)?;
         // Another cluster may differ in ways that only a restore shows.
         if can_be_tried && files::generation_of(saved_by) != files::generation_of(attempt) {
-            self.start(task.partition.0, image, lineage)?;
+            self.start(task.partition.0, image)?;
         }
         Ok(())
     }
 
     /// Rank 0's part in [`UNDO`]. Unless that rank has a process or has only moved, this puts the
     /// files back as they were when it was saved.
-    fn undo(&self, task: &Task<'_>, attempt: u64, has_process: bool) -> Result<(), Failure> {
+    fn undo(&self, task: &Task<'_>, order: Order, has_process: bool) -> Result<(), Failure> {
+        let Order { job, attempt, .. } = order;
         let (folder, epoch, saved_by) =
             (self.folder(), task.iteration.0, stored_in(task).map(|it| it.0));
         if !has_process && saved_by != Some(attempt) {
-            files::check_descent(folder, self.first_job, saved_by.unwrap_or(attempt), epoch)?;
+            files::check_descent(folder, job, saved_by.unwrap_or(attempt), epoch)?;
             // The files of a rank that may be alive would have to be copied.
             spawn::after_kills(|| ());
-            files::roll_back(folder, self.first_job, attempt, epoch)?;
+            files::roll_back(folder, job, attempt, epoch)?;
         }
-        Ok(files::prune(folder, self.first_job, attempt)?)
+        self.mailbox.iter().try_for_each(|it| it.take_marks(folder, job, attempt))?;
+        Ok(files::prune(folder, job, attempt)?)
     }
 
     /// Starts the task's rank from its field, and has it open its files.
-    fn restore(
-        &self,
-        task: &mut Task<'_>,
-        order: Order,
-        lineage: &Lineage,
-    ) -> Result<Rank, Failure> {
+    fn restore(&self, task: &mut Task<'_>, order: Order) -> Result<Rank, Failure> {
         let id = task.partition.0;
         let mut process = match stored_in(task).map(|it| it.1) {
             Some([]) => None,
-            image => Some(self.start(id, image.unwrap_or_default(), lineage)?),
+            image => Some(self.start(id, image.unwrap_or_default())?),
         };
         task.writes[0] = Buffer::default();
         process.iter_mut().try_for_each(|it| it.open_files(order))?;
@@ -230,13 +238,15 @@ impl Ranks {
     }
 
     fn keep_last_words(&self, task: &Task<'_>, process: &mut Process) {
-        let place = [task.lineage.map_or(0, |it| it.job), task.iteration.0, process.rank.into()];
         if let Ok(printed) = self.take_printed(process, Duration::ZERO)
-            && !printed.is_empty()
-            && let Err(error) =
-                files::last_words::leave(self.folder(), self.first_job, place, &printed)
+            && let Some(mailbox) = self.mailbox.as_ref().filter(|_| !printed.is_empty())
+            && let Err(error) = mailbox.leave_last_words(task.iteration.0, process.rank, &printed)
         {
-            eprintln!("the last lines of rank {} cannot reach its driver: {error:#}", process.rank);
+            eprintln!(
+                "the last lines of rank {} cannot reach its driver: {}",
+                process.rank,
+                error.kind()
+            );
         }
     }
 
@@ -253,15 +263,15 @@ impl ResidentKernel for Ranks {
         peers: &mut dyn Peers,
     ) -> Result<(), KernelError> {
         let (id, lineage) = (task.partition.0, task.lineage.ok_or("it needs a worker")?);
-        let (job, attempt) = (self.first_job, self.attempt(lineage).map_err(Failure::on_worker)?);
+        let (job, attempt) = self.attempt(lineage).map_err(Failure::on_worker)?;
         let (action, round) = (Order::RUN, Round::first(task.iteration.0));
         let order = Order { action, round, budget: 0, job, attempt };
         let done = match task.params[0].u64() {
             RUN => return self.run_rank(task, order, peers),
-            CHECK if resident.is_none() => self.check(task, attempt, lineage),
-            UNDO if id == 0 => self.undo(task, attempt, resident.is_some()),
+            CHECK if resident.is_none() => self.check(task, order),
+            UNDO if id == 0 => self.undo(task, order, resident.is_some()),
             OPEN if resident.is_none() => {
-                self.restore(task, order, lineage).map(|it| *resident = Some(Box::new(it)))
+                self.restore(task, order).map(|it| *resident = Some(Box::new(it)))
             }
             _ => Ok(()),
         };

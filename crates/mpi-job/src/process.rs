@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use stencil_forensics::{family, oom};
 use stencil_model::Buffer;
-use stencil_mpi_files::variables::Variables;
+use stencil_mpi_files::Variables;
 use stencil_mpi_rank::shared::{Header, IMAGE_FD, Order, Report, SEGMENT_FD, VARIABLE, VERSION};
 
 use crate::failure::{Cause, Failure};
