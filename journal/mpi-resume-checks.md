@@ -29,3 +29,9 @@ The first period notes no checksums, since no export needs them, and appending t
 
 An export holds no outputs, and a model may read any file that it has written. So with an earlier output gone, no resume can be known to be right,
 and it is refused. Likewise a resume that succeeds writes the later files anew, and the later exports need the old ones under the same names.
+
+## A wrong guess
+
+At first a file counted as another run's if any rank had listed it since its last change was noted, and it now differed. The seeded test of faults
+then had a sound resume refused: one rank had been saved for a move, and another had written afterwards in the same period. Now the lists count only once
+the driver has marked a later checkpoint, or the job's end.

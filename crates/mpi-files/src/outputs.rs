@@ -74,11 +74,6 @@ impl Outputs {
     pub fn versions(&self, path: &Path) -> Option<&[Version]> {
         self.0.get(path.as_os_str()).map(|it| &it.1[..])
     }
-
-    /// The epoch after which ranks saw those versions.
-    pub fn seen_after(&self, path: &Path) -> Option<u64> {
-        self.0.get(path.as_os_str()).map(|it| it.0.0)
-    }
 }
 
 /// Fails, with their names, if there are any outputs that are not as the ranks left them.

@@ -238,12 +238,17 @@ impl<'a> Resume<'a> {
         Ok(evidence)
     }
 
-    /// Whether the ranks may have left what is now at `path`.
+    /// Whether the ranks may have left what is now at `path`. Their lists tell that only if all have
+    /// been saved, or have ended, since its last change.
     fn is_ranks_own(&self, path: &Path) -> Result<bool> {
         let (lists, found) = (self.later.iter().chain([&self.exported]), outputs::version_at(path));
-        let seen_after = lists.clone().filter_map(|it| it.seen_after(path)).max();
+        let saved = entries(&self.store.root, "saved")?;
+        let is_listed_whole = |period: Period| {
+            let generation = period.attempt.map_or(0, generation_of);
+            saved.iter().any(|(it, _)| it[0] == generation && it[1] > period.epoch)
+        };
         Ok(found == Version::Absent
             || lists.filter_map(|it| it.versions(path)).any(|it| it.contains(&found))
-            || last_change(self.store, self.due, path)?.map(|it| it.epoch) > seen_after)
+            || !last_change(self.store, self.due, path)?.is_some_and(is_listed_whole))
     }
 }

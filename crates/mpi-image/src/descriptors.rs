@@ -231,7 +231,10 @@ impl Descriptor {
         let opened = match (&self.target, recorder) {
             (Target::Stream(index), _) => streams[*index].try_clone()?,
             (Target::Duplicate(first), _) => duplicate(*first, 0)?,
-            (Target::Path(path), _) => self.open_at_offset(path)?,
+            (Target::Path(path), Some(recorder)) => {
+                recorder.open_despite_mode(path, || self.open_at_offset(path))?
+            }
+            (Target::Path(path), None) => self.open_at_offset(path)?,
             (Target::Scratch { contents, shared_as: Some(name) }, Some(recorder)) => {
                 self.open_at_offset(&recorder.stand_in(name, contents)?)?
             }

@@ -73,6 +73,8 @@ pub fn drive(job: &mut Job, program: &Program, cluster: &Cluster, spec: &JobSpec
         if job.read(has_ended)?.u64() != 0 {
             let knows_exports = exports.update(folder, first, id);
             job.finish()?;
+            // Without this mark, a resume takes the job for one that was cut off.
+            _ = files::note_needs(folder, first, id, &[], Some(epoch + 1));
             // A resumed job's export still needs the store.
             if knows_exports && first == id {
                 files::forget(folder, first);
