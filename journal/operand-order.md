@@ -6,6 +6,8 @@ NumPy's sums do the same to NaNs. A sound kernel could also be refused: `a + b` 
 
 `python/tests/test_operand_order.py` generates expressions in C and Fortran, and runs them on zeros, infinities and NaNs, with three tilings at three levels. It decided most of what follows.
 
+C and C++ have since left this design, and Fortran's part is narrower, since it [miscompiled masks](bugs/build-drops-signs.md).
+
 ## Minima and maxima
 
 | Option | Verdict |

@@ -1,29 +1,31 @@
-"""Rewrites GCC's x86-64 assembly where a result would be the compiler's choice.
+"""Rewrites gfortran's x86-64 assembly where a result would be the compiler's choice.
 
 GCC orders operands differently in a loop's vector body, in its remainder, and at each instruction
 level. That shows in two places, which would make results depend on the tiles:
 
 - `maxpd` and its like return their second operand for two zeros, or for any NaN. So each is run in
   both orders, and the two results are merged.
-- The sign of a NaN is arbitrary, and `sign` and `copysign` turn it into a number. So they are made
-  to take NaNs as positive.
+- The sign of a NaN is arbitrary, and `sign` turns it into a number. So it is made to take NaNs
+  as positive.
+
+An instruction is rewritten only in a function where it can have no other origin. Any other function
+is compiled again without vectors. C and C++ get the same results from `include/exact` instead.
 
 See journal/operand-order.md. All instructions here have their destination last.
 """
 
-import os
 import re
 from collections.abc import Callable, Iterator
 
 from stencil.errors import BadInput
-
-_LOOSE = re.compile(r"-Ofast|-f(fast|unsafe|associative)-math|-fno-signed-zeros|-contract=fast")
 
 # These match GCC's dump of the optimised code.
 _FUNCTION = re.compile(r"^;; Function .*? \(\*?([^\s,]+), funcdef_no.*", re.M)
 _SIGN = re.compile(r"(COPYSIGN|XORSIGN|copysign\w*) \(")
 _REAL_VECTOR = re.compile(r"vector\(\d+\) (?:const )?(?:real\(kind=\d\)|float|double) (\S+);")
 _EXTREME = re.compile(r"((\S*)_\d+) = (?:M(?:IN|AX)_EXPR|\.(?:COND|REDUC)_M(?:IN|AX))")
+_INTEGER_VECTOR = re.compile(r"vector\(\d+\) (?!(const )?(real\(|float|double|<\w+-boolean))")
+"""Any operation on these may become an `and`, as two shifts do."""
 _COMPARISON = re.compile(r"(\S+) = (\{.*?\}|\S+) u?[<>]=? (\{.*?\}|\S+);")
 _SELECTION = re.compile(r"= (?:\.VCOND\w* \(|VEC_COND_EXPR <)(.*)[)>];")
 _VALUE = re.compile(r"\{.*?\}|[^\s,]*_\d+(?:\(D\))?")
@@ -38,7 +40,7 @@ _CONSTANT = re.compile(
     r"\(const_double:\w+ (-?\d\S*) .* repeated x\d+[#\s]+\]\)[#\s]+\] UNSPEC_IEEE_M"
 )
 """The note that the second operand of a vector minimum or maximum is a finite constant."""
-_CALL = re.compile(r"\t(?:call|jmp)\t\*?(fmin|fmax|copysign)(f?)@")
+_BEGINNING = re.compile(r"\t\.type\t(\S+?)(?:\.cold)?, @function")
 _OPERAND = re.compile(r"(?:\(.*?\)|[^\s,])+")
 _MASKS = """\t.section .rodata; .balign 32
 .Lstencil_sign_d: .rept 4; .quad 1 << 63; .endr
@@ -56,16 +58,9 @@ def reproducible(plan: str, translate: Callable[[list[str]], tuple[str, str]]) -
     `plan` has the commands that its compiler would run. `translate` compiles it with more flags,
     and returns the assembly and the dump of the optimised code.
     """
-    gcc = re.search(r"/(cc1|cc1plus|f951)\b", plan)
-    if os.uname().machine != "x86_64" or not gcc or _LOOSE.search(plan):
-        return None
     # GCC describes each instruction in comments, and leaves us a register.
-    flags = ["-dP", "-ffixed-xmm15", "-fno-lto"]
-    if gcc[1] == "f951":
-        # Parentheses would hinder simplifications in scalar code alone. Sums keep their order.
-        flags.append("-fno-protect-parens")
-    else:
-        flags.append("-D__builtin_signbit(x)=(__builtin_copysign(1,x)<0)")
+    # Parentheses would hinder simplifications in scalar code alone. Sums keep their order.
+    flags = ["-dP", "-ffixed-xmm15", "-fno-lto", "-fno-protect-parens"]
     assembly, dump = translate(flags)
     if _SIGN.search(dump):
         # AVX-512 would merge the instruction that reads a sign with its neighbours.
@@ -77,8 +72,8 @@ def reproducible(plan: str, translate: Callable[[list[str]], tuple[str, str]]) -
             assembly, dump = translate(flags)
     if names := _ambiguous(dump):
         raise BadInput(
-            f"cannot make `{names[0]}` reproducible, since it has both a minimum or maximum of "
-            "vectors and a comparison that acts as one; use only one of the two forms"
+            f"cannot make `{names[0]}` reproducible, since the compiler insists on vectorising it; "
+            "move its `min`, `max` and `sign` to a routine in another file"
         )
     rewritten = "\n".join(_rewrite(assembly, _functions(dump)))
     if rewritten == assembly:
@@ -97,9 +92,16 @@ def _functions(dump: str) -> dict[str, str]:
 
 
 def _ambiguous(dump: str) -> list[str]:
-    """The functions in which a vector `maxpd` might come either from `max`, or from a selection
-    such as `merge(a, b, a > b)`, whose result must not change. Scalar ones have distinct labels."""
-    return [name for name, it in _functions(dump).items() if _has_extreme(it) and _selects(it)]
+    """The functions in which one vector instruction might have two origins.
+
+    `maxpd` serves both `max` and a selection such as `merge(a, b, a > b)`, and `andpd` both `sign`
+    and `iand`. The second of each pair must not change. Scalar ones have distinct labels.
+    """
+    return [
+        name
+        for name, it in _functions(dump).items()
+        if (_has_extreme(it) and _selects(it)) or (_SIGN.search(it) and _INTEGER_VECTOR.search(it))
+    ]
 
 
 def _has_extreme(code: str) -> bool:
@@ -115,16 +117,15 @@ def _selects(code: str) -> bool:
         values = [*compared.get(first, [first]), *others]
         if set(values[:2]) == set(values[2:4]):
             return True
-    return bool(re.search(r"__builtin_ia32_m(in|ax)p", code))
+    return False
 
 
 def _rewrite(assembly: str, functions: dict[str, str]) -> Iterator[str]:
     has_extreme, has_sign, comment = False, False, ""
     for line in assembly.split("\n"):
-        if code := functions.get(line.removesuffix(":")):
+        if found := _BEGINNING.match(line):
+            code = functions.get(found[1], "")
             has_extreme, has_sign = _has_extreme(code), bool(_SIGN.search(code))
-        elif found := _CALL.match(line):
-            yield _before_call(found[1], "ss" if found[2] else "sd")
         elif found := _INSTRUCTION.fullmatch(line):
             avx, name, kind, operands, label = found.groups()
             if name == "and":
@@ -185,7 +186,7 @@ def _without_signs_of_nans(avx: str, real: str, operands: str) -> Iterator[str]:
 
     That is where the `or` of its operands is a negative NaN with some bit clear. GCC's other uses
     of the instruction are not affected: the mask of a selection sets every bit or gives 0 anyway,
-    and that of `abs` gives no sign.
+    and that of `abs` gives no sign. A function that is rewritten has no masks of the user's own.
     """
     second, *others = _OPERAND.findall(operands)
     first, result = others[0], others[-1]
@@ -201,16 +202,3 @@ def _without_signs_of_nans(avx: str, real: str, operands: str) -> Iterator[str]:
     yield _update(avx, "andps", f".Lstencil_sign_{real}(%rip)", wrong)
     yield _update(avx, "andps", result, wrong)
     yield _update(avx, "xorps", wrong, result)
-
-
-def _before_call(function: str, kind: str) -> str:
-    """Adjusts the arguments of a function of the C library. Other registers are free at a call."""
-    if function == "copysign":
-        return f"movaps %xmm1, %xmm2; cmpord{kind} %xmm1, %xmm2; andps %xmm2, %xmm1"
-    # If the two are equal, both become the zero that is wanted.
-    test, widen, merge = ("eq", "and", "or") if function == "fmin" else ("neq", "or", "and")
-    return (
-        f"movaps %xmm0, %xmm2; cmp{test}{kind} %xmm1, %xmm2; movaps %xmm0, %xmm3; "
-        f"{merge}ps %xmm1, %xmm3; {widen}ps %xmm3, %xmm2; "
-        f"{merge}ps %xmm2, %xmm0; {merge}ps %xmm2, %xmm1"
-    )

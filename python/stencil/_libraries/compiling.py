@@ -6,7 +6,8 @@ folder, and no folder's name is left in the debugging data or in the messages of
 
 An object file is cached under a digest of the commands that its compiler would run, and of every
 file that those read. A quick pass of the compiler lists the files at each build. For Fortran, that
-pass also writes the module files that later sources use.
+pass also writes the module files that later sources use. An entry begins with a checksum, and is
+made only if none of those files was edited meanwhile.
 """
 
 import functools
@@ -15,6 +16,7 @@ import hashlib
 import itertools
 import os
 import re
+import secrets
 import shlex
 import shutil
 import subprocess
@@ -25,7 +27,9 @@ from pathlib import Path
 
 from stencil import _native
 from stencil._capture.platform import processor_flags
+from stencil._io import disk
 from stencil._libraries import assembly
+from stencil._libraries.readings import Readings
 from stencil.errors import BadInput
 
 INCLUDE_FOLDER = Path(__file__).parents[1] / "include"
@@ -39,6 +43,11 @@ _LINE_NUMBERS = ["-g1", "-gno-record-gcc-switches"]
 # the name that they have in Fortran, and tell workers so, which can then tell the two kinds apart.
 _RENAMES_THREAD_NUMBERS = "-Domp_get_thread_num=omp_get_thread_num_"
 _MARKS_THREAD_NUMBERS = "-Wl,--defsym=stencil_marks_thread_numbers=0"
+_GCC = re.compile(r"/(cc1|cc1plus|f951)\b")
+_LOOSE = re.compile(r"-Ofast|-f(fast|unsafe|associative)-math|-fno-signed-zeros|-contract=fast")
+_EXACT_HEADERS = ["-isystem", str(INCLUDE_FOLDER / "exact")]
+# GCC inlines nothing into a function that names a processor of its own.
+_OWN_PROCESSOR = re.compile(r'target(__)?[\s(]*"[^)\n]*\barch=')
 _COMPILERS = {"CC": "cc", "CXX": "c++", "FC": "gfortran"}
 _LANGUAGES = {".c": "CC", ".cc": "CXX", ".cpp": "CXX", ".f": "FC", ".f90": "FC"}
 _NOT_CACHED = re.compile(
@@ -49,13 +58,17 @@ _KEPT_S = 30 * 86400
 """How long an object file stays in the cache without being used."""
 
 
-def build(sources: list[Path], flags: Sequence[str], folder: Path) -> tuple[Path, list[Path]]:
+def build(
+    sources: list[Path], flags: Sequence[str], folder: Path, readings: Readings
+) -> tuple[Path, list[Path]]:
     """Builds a library in the new `folder`. Returns its path, and those of its object files."""
     folder.mkdir()
     languages = {_language(source) for source in sources}
     if "FC" in languages:
         sources = [INCLUDE_FOLDER / "stencil.F90", *sources]
-    objects = [_compile(it, folder / str(number), flags) for number, it in enumerate(sources)]
+    objects = [
+        _compile(it, folder / str(number), flags, readings) for number, it in enumerate(sources)
+    ]
     linker = next(each for each in ("FC", "CXX", "CC") if each in languages)
     runtimes = ["-lstdc++", "-lm"] if "CXX" in languages else ["-lm"]
     # Symbolic, so that a kernel's helper called `step` is not the C library's.
@@ -108,9 +121,10 @@ def _language(path: Path) -> str:
     return _LANGUAGES[path.suffix.lower()]
 
 
-def _compile(path: Path, own_folder: Path, flags: Sequence[str]) -> str:
+def _compile(path: Path, own_folder: Path, flags: Sequence[str], readings: Readings) -> str:
     """Makes the object file of `path`, and returns its name as the linker needs it."""
     own_folder.mkdir()
+    readings.note(path)
     shutil.copy(path, own_folder)
     language, source, folder = _language(path), f"{own_folder.name}/{path.name}", own_folder.parent
     # Fortran would otherwise keep large local arrays in static memory, where writes cause audits.
@@ -120,24 +134,40 @@ def _compile(path: Path, own_folder: Path, flags: Sequence[str]) -> str:
     options += [f"-frandom-seed={source}", f"-ffile-prefix-map={INCLUDE_FOLDER}=."]
     options += [*_linked([f"-I{path.parent}"], own_folder), f"-I{INCLUDE_FOLDER}"]
     options += _linked(flags, own_folder)
+    plan = _run(language, [*options, "-###", "-S", source], folder).stderr
+    is_exact = os.uname().machine == "x86_64" and _GCC.search(plan) and not _LOOSE.search(plan)
+    options += _EXACT_HEADERS if is_exact and language != "FC" else []
     made, cached = folder / f"{source}.o", None
     # The file is compiled if it is not in the cache, or if the cache cannot be used.
     with suppress(BadInput, OSError, RuntimeError, ValueError):
-        cached = _cache() / _digest(language, source, options, folder)
-        shutil.copy(cached, made)
-        os.utime(cached)
-        return f"{source}.o"
+        digest = _digest(language, source, options, folder, readings)
+        cached = _cache() / digest
+        checksum, _, code = cached.read_bytes().partition(b"\n")
+        if checksum == _checksum(code):
+            made.write_bytes(code)
+            os.utime(cached)
+            return f"{source}.o"
     options.append(_unnamed(folder))
-    given = _reproducible_input(language, source, options, folder)
+    given = [source]
+    if is_exact and language == "FC":
+        given = _reproducible_fortran(plan, source, options, folder)
+    elif is_exact and _OWN_PROCESSOR.search(
+        _run(language, [*options, "-E", source], folder).stdout
+    ):
+        options.append("-DSTENCIL_CANNOT_INLINE")
     _run(language, [*options, "-c", *given, "-o", f"{source}.o"], folder)
     with suppress(OSError):
-        if cached:
-            # Another driver must never find half a file.
-            Path(shutil.copy(made, cached.with_suffix(f".{folder.parent.name}"))).replace(cached)
+        if cached and not readings.edited():
+            code, draft = made.read_bytes(), cached.with_suffix(f".{secrets.token_hex(8)}")
+            disk.replace_file(cached, _checksum(code) + b"\n" + code, draft)
     return f"{source}.o"
 
 
-def _reproducible_input(language: str, source: str, options: list[str], folder: Path) -> list[str]:
+def _checksum(code: bytes) -> bytes:
+    return hashlib.sha256(code).hexdigest().encode()
+
+
+def _reproducible_fortran(plan: str, source: str, options: list[str], folder: Path) -> list[str]:
     """The arguments that name the rewritten assembly of `source`, or else `source` itself."""
     code, dump = Path("assembly", source), Path("assembly", f"{source}.dump")
     (folder / code).parent.mkdir(parents=True)
@@ -146,10 +176,9 @@ def _reproducible_input(language: str, source: str, options: list[str], folder: 
         outputs = [f"-fdump-tree-optimized={dump}", "-S", source, "-o", str(code)]
         # GCC writes no dump for a file without functions.
         (folder / dump).write_text("")
-        _run(language, [*options, *flags, *outputs], folder)
+        _run("FC", [*options, *flags, *outputs], folder)
         return (folder / code).read_text("latin-1"), (folder / dump).read_text("latin-1")
 
-    plan = _run(language, [*options, "-###", "-S", source], folder).stderr
     if (rewritten := assembly.reproducible(plan, translate)) is None:
         return [source]
     (folder / code).write_text(rewritten, "latin-1")
@@ -168,7 +197,9 @@ def _linked(flags: Sequence[str], own_folder: Path) -> Iterator[str]:
             yield flag
 
 
-def _digest(language: str, source: str, options: list[str], folder: Path) -> str:
+def _digest(
+    language: str, source: str, options: list[str], folder: Path, readings: Readings
+) -> str:
     """A digest of all on which the object file of `source` depends."""
     # A wrapper or a file of options may add to the command. `-save-temps` avoids random names.
     plan = _run(language, [*options, "-###", "-save-temps", source], folder).stderr
@@ -182,6 +213,9 @@ def _digest(language: str, source: str, options: list[str], folder: Path) -> str
     _run(language, [*options, "-M", "-MF", str(listing), str(scanned)], folder)
     rule = listing.read_text().replace("\\\n", " ").partition("\n")[0]
     names = shlex.split(rule.partition(": ")[2])
+    for path in (folder / name for name in names):
+        if not path.resolve().is_relative_to(folder.resolve()):
+            readings.note(path)
     contents = [_contents(folder / name) for name in (source, *names)]
     if not names or any(map(_NOT_CACHED.search, (plan.encode(), *contents))):
         raise ValueError("it cannot be cached")
@@ -223,7 +257,9 @@ def _run(language: str, arguments: list[str], folder: Path) -> subprocess.Comple
     """Runs the compiler of `language` in `folder`."""
     compiler = _compiler(language)
     try:
-        run = subprocess.run([*compiler, *arguments], cwd=folder, capture_output=True, text=True)
+        run = subprocess.run(
+            [*compiler, *arguments], cwd=folder, capture_output=True, errors="surrogateescape"
+        )
     except FileNotFoundError:
         raise BadInput(f"`{compiler[0]}` is not installed; install it, or set {language}") from None
     if run.returncode != 0:

@@ -5,6 +5,7 @@ differently from the baseline is dropped. See journal/instruction-levels.md.
 """
 
 import re
+import shutil
 import subprocess
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -12,6 +13,7 @@ from pathlib import Path
 
 from stencil import _native
 from stencil._libraries import compiling
+from stencil._libraries.readings import Readings
 from stencil.errors import BadInput
 
 BASELINE = "its library"
@@ -30,6 +32,7 @@ _ROUNDS_DIFFERENTLY = re.compile(r"\tvfc?n?m(add|sub|ulc)|\tv(rcp|rsqrt)|\b_ZGV[
 """Fused and approximate arithmetic, and vector maths functions. GCC fuses complex products even
 with -ffp-contract=off."""
 _OWN_OPTIMISATION = re.compile(r"pragma GCC optimize|optimize(__)? *\( *\"")
+_ATTEMPTS = 3
 NOTICE = (
     "this state was saved by an earlier release, whose `stencil.build` let Fortran's `exp`, `sin` "
     "and the like, and minima and maxima of zeros, give other last bits"
@@ -42,12 +45,31 @@ def build(sources: list[Path], flags: Sequence[str], folder: Path) -> dict[str, 
     """The libraries to ship, narrowest first. They are built side by side in the empty `folder`."""
     global is_notice_due
     _native.private_folder(folder)
-    with ThreadPoolExecutor() as pool:
-        started = {it: pool.submit(_build_wide, sources, flags, folder / it) for it in _FLAGS}
-        baseline, _ = compiling.build(sources, flags, folder / "baseline")
-        wide = {level: built for level, it in started.items() if (built := it.result())}
+    for _ in range(_ATTEMPTS):
+        readings = Readings()
+        builds = _build_all(sources, flags, folder, readings)
+        if not (edited := readings.edited()):
+            break
+        for level in folder.iterdir():
+            shutil.rmtree(level)
+    else:
+        raise BadInput(
+            f"{edited and edited.resolve()} keeps changing while it is compiled; try again"
+        )
     is_notice_due |= any(map(compiling.is_fortran, sources))
-    is_notice_due |= bool(re.search(rb"\0f(min|max)f?\0", baseline.read_bytes()))
+    is_notice_due |= bool(re.search(rb"\0f(min|max)f?\0", builds[BASELINE].read_bytes()))
+    return builds
+
+
+def _build_all(
+    sources: list[Path], flags: Sequence[str], folder: Path, readings: Readings
+) -> dict[str, Path]:
+    with ThreadPoolExecutor() as pool:
+        started = {
+            it: pool.submit(_build_wide, sources, flags, folder / it, readings) for it in _FLAGS
+        }
+        baseline, _ = compiling.build(sources, flags, folder / "baseline", readings)
+        wide = {level: built for level, it in started.items() if (built := it.result())}
     return {BASELINE: baseline} | wide
 
 
@@ -56,7 +78,9 @@ def best_flags() -> list[str]:
     return [[], *(_FLAGS[it] for it in _native.instruction_levels())][-1]
 
 
-def _build_wide(sources: list[Path], flags: Sequence[str], folder: Path) -> Path | None:
+def _build_wide(
+    sources: list[Path], flags: Sequence[str], folder: Path, readings: Readings
+) -> Path | None:
     """Builds for the level after which `folder` is named, unless that could change a result."""
     wide = [*_FLAGS[folder.name], *flags]
     try:
@@ -68,7 +92,7 @@ def _build_wide(sources: list[Path], flags: Sequence[str], folder: Path) -> Path
             ours, usual = (compiling.preprocess(source, it, folder.parent) for it in (wide, flags))
             if ours != usual or _OWN_OPTIMISATION.search(ours):
                 return None
-        library, objects = compiling.build(sources, wide, folder)
+        library, objects = compiling.build(sources, wide, folder, readings)
         for path in objects:
             line = ["objdump", "--disassemble", "--reloc", "--no-show-raw-insn", str(path)]
             code = subprocess.run(line, capture_output=True, text=True, check=True).stdout
