@@ -121,3 +121,29 @@ def test_a_number_for_a_field_that_cannot_fit_does_not_fill_the_driver(one_worke
 def test_nor_does_an_array(one_worker, kind):
     rows = f"np.broadcast_to(np.arange(1 << 20, dtype={kind}), grid.shape)"
     test_a_number_for_a_field_that_cannot_fit_does_not_fill_the_driver(one_worker, (256, 256), rows)
+
+
+def test_halos_of_deep_and_flat_fields_do_not_make_a_worker_grow(one_worker):
+    with stencil.Job(cluster=one_worker.folder) as job:
+        grid = job.grid((192, 192), (6, 6), halo=2, periodic=True)
+        fields = [grid.field("deep", extra=(75,)), *(grid.field(f"flat{it}") for it in range(20))]
+        for _ in job.steps(200):
+            for field in fields:
+                job.launch(lambda _: None, write(halo(field)))
+        job.wait()
+        assert resident_mib(one_worker) < allowed_mib(8 * 36 * 36**2 * 95)
+
+
+@pytest.mark.parametrize("bulk", ["constants", "bins"])
+def test_a_counted_loop_does_not_multiply_a_bulky_launch(one_worker, bulk):
+    with stencil.Job(cluster=one_worker.folder) as job:
+        u, rounds = job.grid((8,), (2,)).field("u"), job.variable(0)
+        with job.repeat(600) as loop:
+            if bulk == "bins":
+                job.launch(lambda u: (u, u.astype(int)), u, reduce=stencil.Bins(1000))
+            else:
+                job.launch(lambda _, u: None, np.arange(10_000.0), write(u))
+            rounds += 1
+            loop.until(rounds >= 600)
+        assert int(rounds) == 600
+        assert memory_mib(*one_worker.pids("worker"), "VmHWM") < allowed_mib(0)

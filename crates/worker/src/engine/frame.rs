@@ -12,13 +12,12 @@ pub enum Payload<'a> {
 }
 
 impl Payload<'_> {
-    /// Puts the bytes in `spare`, by a swap if they have their own buffer.
-    pub fn into_buffer(self, mut spare: Buffer) -> Buffer {
+    /// Takes the bytes, with no copy if they have their own buffer.
+    pub fn into_buffer(self) -> Buffer {
         match self {
-            Self::Inline(bytes) => spare.assign(bytes),
-            Self::Attached(buffer) => std::mem::swap(buffer, &mut spare),
+            Self::Inline(bytes) => bytes.into(),
+            Self::Attached(buffer) => std::mem::take(buffer),
         }
-        spare
     }
 }
 

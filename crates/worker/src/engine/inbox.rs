@@ -1,17 +1,10 @@
-//! Halos that have arrived for a partition, and the pool that recycles their memory.
+//! Halos that have arrived for a partition.
 
-use std::sync::Arc;
-
-use parking_lot::Mutex;
 use smallvec::SmallVec;
-use stencil_model::{Buffer, Halo, Link};
+use stencil_model::{Halo, Link};
 use stencil_protocol::Position;
 
-use super::lock::lock;
 use super::tape::Stamp;
-
-/// A core keeps spare buffers of at most this size in all, counting each as at least 1 KiB.
-const OWN_BYTES_MAX: usize = 256 << 10;
 
 /// Halos are filed by stamp and not by link, so one can arrive before its partition or its link does.
 /// The halos with one stamp are a batch. A neighbour is at most one exchange ahead on each channel,
@@ -72,47 +65,4 @@ impl Inbox {
         self.lists[index].0 = stamp;
         &mut self.lists[index].1
     }
-}
-
-/// Memory of spent halos, so that steady replay allocates nothing for a task. Each core has a pool.
-/// What exceeds a small amount is shared with the others, so that together they hold hardly more
-/// buffers than were once in use at one time.
-#[derive(Default)]
-pub struct Pool {
-    own: Vec<Buffer>,
-    own_bytes: usize,
-    shared: Arc<Mutex<Vec<Buffer>>>,
-}
-
-impl Pool {
-    /// An empty pool that shares with this one.
-    pub fn sibling(&self) -> Self {
-        Self { own: Vec::new(), own_bytes: 0, shared: self.shared.clone() }
-    }
-
-    /// A buffer with any contents.
-    pub fn buffer(&mut self) -> Buffer {
-        let own = self.own.pop().inspect(|buffer| self.own_bytes -= weight(buffer));
-        own.or_else(|| lock(&self.shared).pop()).unwrap_or_default()
-    }
-
-    /// A buffer that is much larger than its contents is freed instead. Otherwise one huge halo,
-    /// recycled through every link in turn, would make them all huge.
-    pub fn recycle(&mut self, buffer: Buffer) {
-        if buffer.is_oversized() {
-        } else if self.own_bytes + weight(&buffer) <= OWN_BYTES_MAX {
-            self.own_bytes += weight(&buffer);
-            self.own.push(buffer);
-        } else {
-            lock(&self.shared).push(buffer);
-        }
-    }
-
-    pub fn recycle_all(&mut self, halos: &mut Vec<Halo>) {
-        halos.drain(..).for_each(|halo| self.recycle(halo.data));
-    }
-}
-
-fn weight(buffer: &Buffer) -> usize {
-    buffer.len().max(1 << 10)
 }

@@ -15,6 +15,7 @@ mod load;
 mod lock;
 mod partition;
 mod partition_times;
+mod pool;
 mod residents;
 mod run;
 mod signals;

@@ -5,6 +5,9 @@ use std::sync::{Arc, OnceLock};
 
 use stencil_model::{Arithmetic, Scalar, ValueId};
 
+/// How much arithmetic may wait for its inputs.
+const DEFERRED_MAX: usize = 1 << 14;
+
 /// A scalar, now or later.
 #[derive(Clone, Debug)]
 pub enum Cell {
@@ -52,6 +55,10 @@ impl Values {
 
     pub fn insert(&mut self, id: ValueId, cell: Cell) {
         self.recent.insert(id, cell);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.deferred.len() >= DEFERRED_MAX
     }
 
     pub fn forget_below(&mut self, floor: ValueId) {

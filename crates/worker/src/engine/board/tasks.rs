@@ -101,7 +101,7 @@ impl Board {
         if kind != TaskKind::Edges {
             let here = local.view.context.assignment.rank;
             core.visit_halos_for(here, &partition, |reader: PartitionId, stamp, halo| {
-                let data = std::mem::replace(&mut halo.data, local.pool.buffer());
+                let data = local.pool.take(&mut halo.data);
                 let slot = local.slots.get(&self.slots, reader);
                 self.deliver((reader, slot), stamp, Halo { data, ..*halo });
             });

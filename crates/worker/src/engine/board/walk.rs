@@ -12,10 +12,11 @@ use super::slot::{Slot, State};
 use super::view::View;
 use super::{Board, Local, Notice};
 use crate::engine::TaskKind;
-use crate::engine::inbox::{Inbox, Pool};
+use crate::engine::inbox::Inbox;
 use crate::engine::load::Load;
 use crate::engine::lock::lock;
 use crate::engine::partition::Partition;
+use crate::engine::pool::Pool;
 use crate::engine::splitting::{HaloLateness, Planner};
 use crate::engine::tape::{Amendment, Exchange, Stamp, TapeStep, Work};
 

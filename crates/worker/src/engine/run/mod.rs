@@ -44,9 +44,9 @@ use self::watermark::Watermark;
 use super::board::Board;
 use super::context::Context;
 use super::frame::Payload;
-use super::inbox::Pool;
 use super::kernel_history::KernelHistories;
 use super::load::{Load, WorkerLoad};
+use super::pool::Pool;
 use super::tape::{Cursor, Fetch, Mark, Stamp, Tape, TapeStep, Work};
 use super::transfer::{Budget, Transfers};
 use super::values::Values;
@@ -203,12 +203,15 @@ impl Run {
         let stamp = Stamp { attempt: to.attempt, epoch, tick };
         match content {
             Content::Halo { to, from, side } => {
-                let data = payload.into_buffer(self.pool.buffer());
+                let data = match payload {
+                    Payload::Inline(bytes) => self.pool.copy(bytes),
+                    Payload::Attached(buffer) => self.pool.take(buffer),
+                };
                 let slot = self.board.slots.get(to);
                 return self.board.deliver((to, &slot), stamp, Halo { side, from, data });
             }
             Content::ForKernel => {
-                let frame = payload.into_buffer(Buffer::default());
+                let frame = payload.into_buffer();
                 return self.context.kernel_frames.frames.lock().push(frame);
             }
             Content::Partials(child, accumulators) => {

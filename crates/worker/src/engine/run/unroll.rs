@@ -108,11 +108,15 @@ impl Unroller {
 }
 
 impl Run {
-    /// Unrolls until the tape is full, the grants run out, the gate is shut or a jump's condition is
+    /// Unrolls until the tape or the values are full, the grants run out, the gate is shut or a jump's condition is
     /// not known yet. Returns whether the tape grew.
     pub(super) fn unroll(&mut self) -> bool {
         let end = self.tape.end();
-        while !self.tape.is_full() && !self.outbox.is_halted() && self.restored.is_some() {
+        while !self.tape.is_full()
+            && !self.values.is_full()
+            && !self.outbox.is_halted()
+            && self.restored.is_some()
+        {
             let went_on = match self.unroller.template.take() {
                 Some(template) => self.unroll_step(template),
                 None => self.next_queued().map(|next| self.unroll_queued(next)).is_some(),
