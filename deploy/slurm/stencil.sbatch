@@ -17,7 +17,7 @@
 #   STENCIL_NODE_OPTIONS   such as "--workers 2 --memory 40G"   [one worker with every core]
 #   STENCIL_INTERFACE      the network to use, such as ib0      [that of Slurm's addresses]
 #   STENCIL_RECOVER        a Slurm job whose stores were kept   [none]
-#   STENCIL_RERUN          0 lets a recovery repeat finished jobs [1]
+#   STENCIL_RERUN          0 lets a script repeat finished jobs   [1]
 #
 #SBATCH --job-name=stencil
 #SBATCH --ntasks-per-node=1
@@ -30,17 +30,24 @@ set -euo pipefail
 [[ $# -gt 0 ]] || { echo "usage: sbatch [options] stencil.sbatch DRIVER-COMMAND..." >&2; exit 2; }
 
 export STENCIL=${STENCIL:-stencil}
-export STENCIL_JOB=$SLURM_JOB_NAME
+# The members of a job array share a name in Slurm, but each is a run of its own.
+member=${SLURM_ARRAY_TASK_ID:+_$SLURM_ARRAY_TASK_ID}
+export STENCIL_JOB=$SLURM_JOB_NAME$member
 export STENCIL_CLUSTER=$PWD/stencil-${STENCIL_RECOVER:-$SLURM_JOB_ID}
 finished_mark=$PWD/stencil-$SLURM_JOB_ID.finished
 at_home=${HOME:-$PWD}/${STENCIL_CLUSTER##*/}
 command=("$@") requeues=${SLURM_RESTART_COUNT:-0}
-restart=${STENCIL_RESTART:-$PWD/$STENCIL_JOB.restart}
+shared_restart=${STENCIL_RESTART:-$PWD/$SLURM_JOB_NAME.restart}
+restart=$shared_restart${member:+/member$member}
+# Exports of the script's other jobs, and what one batch job tells the next.
+other_jobs=$restart/other-jobs notes=$restart/.batch
+line=$(printf '%q ' "$@")
 readonly OUT_OF_TIME=75 JOIN_SECONDS=60 STRANDED_SECONDS=30 WATCH_SECONDS=600
 readonly ENDED='finished|failed|cancelled' FINISHED='"state":"finished"'
 # A checkpoint is not shown as saved while a part of its job's record is out of reach.
 readonly RECORD_LOST='no checkpoint counts as saved'
 readonly HAS_WORK="\"checkpoint\":[0-9]|$RECORD_LOST" STRANDED="\"state\":\"waiting\"|$RECORD_LOST"
+readonly NO_CHECKPOINT='has no saved checkpoint|no checkpoint has been saved|has ended'
 readonly NO_COPIES='some copies that the checkpoint needs are out of reach'
 
 # Becomes a step that shares the allocation with the others, and goes on when a node or a task is lost.
@@ -159,7 +166,27 @@ refuse() {
     exit 1
 }
 
-has_export() { [[ -n $(ls -A "$restart" 2>/dev/null) ]]; }
+# An export that was never completed does not count. Anything else does, so that damage is reported.
+holds_export() {
+    local entry
+    for entry in "$1"/*; do
+        case ${entry##*/} in
+        other-jobs | member_*) ;;
+        export-*) [[ -e $entry/stencil.json || (-e $entry/zarr.json && ! -e $entry/stencil/draft.json) ]] && return 0 ;;
+        *) [[ -e $entry ]] && return 0 ;;
+        esac
+    done
+    return 1
+}
+
+exported_others() {
+    local folder
+    for folder in "$other_jobs"/*; do ! holds_export "$folder" || echo "${folder##*/}"; done
+}
+
+has_export() { holds_export "$restart" || [[ -n $(exported_others) ]]; }
+names() { sed -n 's/.*"name":"\([^"]*\)".*/\1/p'; }
+unfinished() { grep -vE '"state":"(finished|cancelled)"' || true; }
 is_allocated() { [[ " ${hosts[*]} " == *" $1 "* ]]; }
 is_preempted() { [[ $(squeue --noheader --jobs="$SLURM_JOB_ID" --Format=State,PreemptTime) =~ ^RUNNING\ +[0-9] ]]; }
 is_stranded() { [[ $("$STENCIL" jobs --json 2>/dev/null) =~ $STRANDED ]]; }
@@ -247,12 +274,26 @@ job_state() {
     "$STENCIL" jobs --json | { grep -F "\"name\":\"$STENCIL_JOB\"" || true; } | sed -n '$s/.*"state":"\([^"]*\)".*/\1/p'
 }
 
-# Makes the job from its newest export, if it has one. Otherwise the driver makes it.
+# Makes each job that has an export from its newest one. The driver makes the others.
 begin_job() {
-    has_export || return 0
+    local name
+    if ! has_export; then
+        [[ -z $member ]] || ! holds_export "$shared_restart" ||
+            refuse "the export in $shared_restart may be another member's. Move it to $restart if it is this one's."
+        return 0
+    fi
+    if [[ $SLURM_JOB_NAME == stencil && -z ${STENCIL_RESTART:-} ]] && grep -qsvxF -- "$line" "$notes/commands"; then
+        refuse "$restart has the export of another command. Give this run a --job-name of its own," \
+            "or set STENCIL_RESTART=$shared_restart to go on from that export."
+    fi
+    [[ ! -e $notes/after-a-finished-job || ${STENCIL_RERUN:-} == 0 ]] ||
+        refuse "the script would repeat a job that has ended, over its results, on its way to the one" \
+            "that was exported. Move those results away, and submit the same line with STENCIL_RERUN=0."
     echo "stencil: going on from the newest export in $restart" >&2
+    for name in $(exported_others); do "$STENCIL" resume "$other_jobs/$name" --name "$name" >&2; done
+    holds_export "$restart" || return 0
     "$STENCIL" resume "$restart" >&2
-    is_rerun=1
+    [[ -e $notes/after-a-finished-job ]] || is_rerun=1
 }
 
 # Readies the job of a cluster that has been started again. Nothing may be removed unless it is found.
@@ -272,7 +313,7 @@ recover_job() {
             "on its way to a later one. Move those results away, and any exports in $restart," \
             "and add STENCIL_RERUN=0 to the recovery."
         # A later job that had failed would otherwise begin anew.
-        for name in $(sed -n '/"state":"failed"/s/.*"name":"\([^"]*\)".*/\1/p' <<<"$jobs"); do
+        for name in $(grep -F '"state":"failed"' <<<"$jobs" | names); do
             "$STENCIL" retry "$name" >&2 || true
         done
     elif [[ -z $state || ($state == failed && ! $jobs =~ $HAS_WORK) ]]; then
@@ -305,15 +346,33 @@ watch_for_preemption() {
     kill -USR1 $$
 }
 
-export_periodically() {
-    until "$STENCIL" export "$STENCIL_JOB" "$restart" --every "$1" >/dev/null 2>&1; do sleep 5; done
+# Asks for an export of the job with this name. The next argument lists all jobs, and the rest are options.
+request_export() {
+    local folder=$other_jobs/$1
+    [[ $1 != "$STENCIL_JOB" ]] || folder=$restart
+    mkdir -p "$notes" || return 1
+    grep -qsxF -- "$line" "$notes/commands" || echo "$line" >>"$notes/commands" || return 1
+    [[ $2 != *"$FINISHED"* ]] || touch "$notes/after-a-finished-job" || return 1
+    sync "$notes"/* "$notes" || return 1
+    "$STENCIL" export "$1" "$folder" "${@:3}"
 }
 
-# Exports the job. While no controller leads the outcome is unknown, so it asks again under one key.
+export_periodically() {
+    local name jobs asked=' '
+    while :; do
+        jobs=$("$STENCIL" jobs --json) || true
+        for name in $(unfinished <<<"$jobs" | names); do
+            if [[ $asked != *" $name "* ]] && request_export "$name" "$jobs" --every "$1"; then asked+="$name "; fi
+        done
+        sleep 5
+    done >/dev/null 2>&1
+}
+
+# Exports a job. While no controller leads the outcome is unknown, so it asks again under one key.
 export_job() {
     local key=export-$SLURM_JOB_ID-$RANDOM$RANDOM code
     for _ in {1..20}; do
-        "$STENCIL" export "$STENCIL_JOB" "$restart" --key "$key" >&2 && return 0
+        request_export "$@" --key "$key" 2>&1 && return 0
         code=$?
         ((code == 4)) || break
     done
@@ -323,18 +382,43 @@ export_job() {
 # An answer without a leader may be out of date.
 current_jobs() { "$STENCIL" status --json | grep '"leader":true' >/dev/null && "$STENCIL" jobs --json; }
 
-# Exports the job unless it has finished or was cancelled. Fails if the stores may still hold work.
+# Exports each job that has not finished or been cancelled. Fails if the stores may still hold work.
 export_work() {
-    local jobs ours="\"name\":\"$STENCIL_JOB\""
+    local jobs name answer unsafe=()
     jobs=$(current_jobs) || return 1
-    if [[ $(grep -vE '"state":"(finished|cancelled)"' <<<"$jobs") == *"$ours"* ]]; then
-        # An export also fails if the job finishes meanwhile.
-        if export_job; then is_exported=1; else jobs=$(current_jobs) || return 1; fi
-    fi
+    for name in $(unfinished <<<"$jobs" | names | sort -u); do
+        if answer=$(export_job "$name" "$jobs"); then
+            is_exported=1
+        else
+            # An export also fails if the job finishes meanwhile.
+            jobs=$(current_jobs) || return 1
+            ! has_work "$name" "$answer" <<<"$jobs" || unsafe+=("$name")
+        fi
+        echo "$answer" >&2
+    done
     [[ $jobs != *"$FINISHED"* ]] || has_finished=1
-    jobs=$(grep -vE '"state":"(finished|cancelled)"' <<<"$jobs")
-    [[ -z $is_exported ]] || jobs=$(grep -vF "$ours" <<<"$jobs")
-    [[ ! $jobs =~ $HAS_WORK ]]
+    ((${#unsafe[@]} == 0))
+}
+
+# Whether a listed job, whose export gave this answer, has a checkpoint. The list shows no provisional one.
+has_work() {
+    local listed
+    listed=$(unfinished | grep -F "\"name\":\"$1\"") || return 1
+    [[ $listed =~ $HAS_WORK || ! $2 =~ $NO_CHECKPOINT ]]
+}
+
+has_only_finished_jobs() {
+    local jobs
+    jobs=$(current_jobs) && [[ $jobs == *"$FINISHED"* && -z $(unfinished <<<"$jobs") ]]
+}
+
+# A batch job that was queued to carry this run on must not repeat it. One that is submitted later may.
+tell_queued_jobs() {
+    local id
+    for id in $(squeue --noheader --me --array --name="$SLURM_JOB_NAME" --states=PENDING --format=%i); do
+        [[ $id == *"$member" ]] || continue
+        mkdir -p "$notes" && echo "$line" >"$notes/finished-before-$id" && sync "$notes"/* "$notes"
+    done
 }
 
 # Runs a function in the background, until the clean-up. Bash reports the killing of any job that it owns.
@@ -355,7 +439,7 @@ stop_processes() {
 } 2>/dev/null
 
 clean_up() {
-    local code=$? is_exported='' has_finished='' nodelist
+    local code=$? nodelist
     set +e
     trap '' USR1 USR2 TERM
     kill -KILL "${watchers[@]}" 2>/dev/null
@@ -366,6 +450,7 @@ clean_up() {
             (set -o noclobber; : >"$finished_mark")
         echo -n "${is_exported:+exported}" >"$STENCIL_CLUSTER/disposable"
     elif [[ -n $may_hold_work ]]; then
+        is_exported=''
         nodelist=$(cat "$STENCIL_CLUSTER/nodelist" 2>/dev/null || echo "$SLURM_JOB_NODELIST")
         echo "stencil: the work is not exported, so the nodes keep their stores. To go on from them," \
             "submit the same line with STENCIL_RECOVER=${STENCIL_CLUSTER##*-} and --nodelist=$nodelist" >&2
@@ -386,15 +471,38 @@ clean_up() {
 on_warning() {
     trap '' USR1
     if is_preempted; then echo "stencil: this batch job is being preempted"; else echo "stencil: the time limit is near"; fi >&2
+    [[ -n $driver ]] || exit "$OUT_OF_TIME"
+    is_warned=1
+}
+
+# Waits for the driver, and sets `code`. A warning ends that wait only if something is left to carry on:
+# once the jobs have finished, their results are in the driver alone.
+await_driver() {
+    code=0
+    [[ -n $is_warned ]] || wait "$driver" || code=$?
+    [[ -n $is_warned ]] || return 0
+    if export_work; then
+        if [[ -n $has_finished ]] && has_only_finished_jobs; then
+            echo "stencil: the job has finished, so its driver has the time that is left" >&2
+            code=0 is_exported=''
+            wait "$driver" || code=$?
+            return 0
+        fi
+        may_hold_work=''
+    fi
     exit "$OUT_OF_TIME"
 }
 
-driver='' has_driver_ended='' is_recovery='' is_rerun='' is_terminated='' may_hold_work='' may_remove=''
+driver='' has_driver_ended='' has_finished='' is_exported='' is_recovery='' is_rerun='' is_terminated=''
+is_warned='' may_hold_work='' may_remove=''
 earlier_nodes=$SLURM_JOB_NODELIST watchers=() without_log=()
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 if ! is_private "$STENCIL_CLUSTER" && is_private "$at_home"; then STENCIL_CLUSTER=$at_home; fi
 # The folder is there already in a recovery, and when Slurm has requeued this batch job under its old id.
-if is_own "$finished_mark"; then
+if grep -qsxF -- "$line" "$notes/finished-before-${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}$member"; then
+    echo "stencil: $STENCIL_JOB finished while this batch job was queued, so it is not run again" >&2
+    exit 0
+elif is_own "$finished_mark"; then
     rm "$finished_mark"
     refuse "$STENCIL_JOB had finished before this batch job was requeued, so its driver is not run again."
 elif ((requeues > 0)) && is_private "$STENCIL_CLUSTER" && [[ -s $STENCIL_CLUSTER/disposable ]]; then
@@ -442,8 +550,8 @@ fi
 # a new job over the results. STENCIL_RERUN has the leader refuse that, since a job can end at any moment.
 for _ in 1 2 3 4 5; do
     STENCIL_RERUN=$is_rerun STENCIL_JOB_FAMILY=$$-$RANDOM:$STENCIL_JOB "$@" &
-    driver=$! code=0
-    wait $driver || code=$?
+    driver=$!
+    await_driver
     driver='' is_rerun=1
     ((code > 128)) || break
     if [[ $(job_state) =~ ^($ENDED)$ || $("$STENCIL" jobs --json) == *"$FINISHED"* ]]; then
@@ -453,4 +561,5 @@ for _ in 1 2 3 4 5; do
 done
 if ((code != 0)) && [[ -n $is_recovery ]] && is_stranded; then give_up_stores "$NO_COPIES"; fi
 has_driver_ended=1
+((code != 0)) || tell_queued_jobs || true
 exit "$code"

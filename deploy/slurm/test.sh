@@ -21,7 +21,7 @@ export STENCIL_NODE_OPTIONS="--cores 2"
 unset STENCIL_CLUSTER STENCIL_JOB STENCIL_RERUN
 # Its tasks only wait, so it takes about 20 s on four nodes of any host.
 readonly JOB=(bench ring --grid 4x4 --steps 500 --task-us 5000 --kernel wait --json)
-readonly SLOW='preempt|one_other_node|lacks|finds_no_work|killed_driver'
+readonly SLOW='preempt|one_other_node|lacks|finds_no_work|killed_driver|two_nodes|of_another'
 
 eventually() {
     local deadline=$((SECONDS + 180))
@@ -479,7 +479,7 @@ with stencil.Job(checkpoint_every=0.2, driver_grace=5) as job:
                 os.kill(os.getpid(), 9)
     print("the total is", float(u.sum()))
 EOF
-    submit staged 4 run staged.py
+    STENCIL_RESTART=/dev/null/nowhere submit staged 4 run staged.py
     expect_code 137
     local first=$id
     STENCIL_RECOVER=$first submit staged 4 run staged.py
@@ -534,16 +534,113 @@ test_a_job_that_is_requeued_after_it_has_finished_is_not_run_again() {
     [[ $(wc -l <opened) == 1 ]]
 }
 
-# A job that is preempted is warned first, and so has the time to clean up before it is requeued.
-test_a_job_that_has_finished_and_cleaned_up_is_not_run_again_by_a_requeue() {
+# A job that is preempted is warned first.
+test_a_job_that_has_finished_and_was_warned_is_not_run_again_by_a_requeue() {
     write_mortal
     ON=n1 submit mortal 1 run mortal.py -- hanging
     eventually test -e analysing
     scancel --batch --signal=USR1 "$id"
-    expect_code 1
+    eventually has_logged "has the time that is left"
     requeue
     expect_end 1
     [[ $(wc -l <opened) == 1 ]]
+}
+
+test_a_warning_leaves_a_finished_jobs_driver_the_time_to_save_its_result() {
+    cat >late.py <<'EOF'
+import os, time, stencil
+
+with stencil.Job() as job:
+    job.graph(1)
+open("analysing", "w").close()
+while not os.path.exists("go"):
+    time.sleep(0.1)
+open("result", "w").close()
+EOF
+    submit late 1 run late.py
+    eventually test -e analysing
+    scancel --batch --signal=USR1 "$id"
+    eventually has_logged "time limit is near"
+    sleep 2
+    touch go
+    expect_end 0
+    [[ -e result ]]
+}
+
+test_one_or_two_nodes_export_at_the_time_limit() {
+    write_model
+    local nodes
+    for nodes in 1 2; do
+        rm -rf stuck sea.restart
+        submit sea $nodes run model.py -- stuck
+        eventually test -e stuck
+        scancel --batch --signal=USR1 "$id"
+        expect_end 75
+        submit sea 1 run model.py
+        expect_end 0
+        expect_log "sea waits at iteration 30" "the total is 320.0"
+    done
+}
+
+test_no_run_goes_on_from_the_export_of_another() {
+    write_model
+    SBATCH_ARRAY_INX=1 submit sweep 3 run model.py -- unstable
+    expect_end 1
+    SBATCH_ARRAY_INX=1-2 submit sweep 1 run model.py
+    expect_end 0
+    grep -q "sweep_1 waits at iteration [1-9]" "slurm-${id}_1.out"
+    [[ $(<"slurm-${id}_2.out") != *"waits at"* ]]
+    submit stencil 3 run model.py -- unstable
+    expect_end 1
+    submit stencil 1 run model.py
+    expect_end 1
+    has_logged "export of another command"
+    STENCIL_RESTART=$PWD/stencil.restart submit stencil 1 run model.py
+    expect_end 0
+    expect_log "stencil waits at iteration [1-9]" "the total is 320.0"
+}
+
+test_an_allocation_that_was_queued_behind_the_last_does_not_repeat_it() {
+    write_mortal
+    local queued
+    queued=$(sbatch --parsable --hold --job-name=chain "$script" "$STENCIL" run mortal.py -- never)
+    submit chain 1 run mortal.py -- never
+    eventually test -e opened
+    scontrol update JobId="$queued" Dependency="afterany:$id"
+    scontrol release "$queued"
+    id=$queued expect_end 0
+    [[ $(wc -l <opened) == 1 ]]
+    submit chain 1 run mortal.py -- never
+    expect_end 0
+    [[ $(wc -l <opened) == 2 ]]
+}
+
+test_a_scripts_second_job_is_exported() {
+    write_model
+    sed -i 's/^ARGUMENTS/with stencil.Job() as first: first.graph(1)\n&/' model.py
+    submit sea 3 run model.py -- stuck
+    eventually test -e stuck
+    scancel --batch --signal=USR1 "$id"
+    expect_end 75
+    submit sea 1 run model.py
+    expect_end 1
+    has_logged STENCIL_RERUN=0
+    STENCIL_RERUN=0 submit sea 1 run model.py
+    expect_end 0
+    expect_log "sea-2 waits at iteration 30" "the total is 320.0"
+}
+
+test_an_export_that_was_never_completed_is_passed_over() {
+    write_model
+    local export=sea.restart/export-1-0000000000000001-1-0
+    mkdir -p $export/stencil
+    touch $export/{zarr.json,stencil/draft.json}
+    submit sea 1 run model.py
+    expect_end 0
+    # One that was whole, and has lost its description, is not.
+    rm $export/stencil/draft.json
+    submit sea 1 run model.py
+    expect_end 2
 }
 
 # Runs the test with this number. Its output is shown only if it fails.

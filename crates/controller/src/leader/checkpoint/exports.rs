@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use stencil_checkpoint::export::{Export, Import, Step};
-use stencil_checkpoint::{COPIES, Inventory, Manifest};
+use stencil_checkpoint::{Demand, Inventory, Manifest};
 use stencil_model::{Failure, Iteration};
 use stencil_protocol::export::Contents;
 use stencil_protocol::node::StoreRequestId;
 use stencil_protocol::{CheckpointId, JobId, MachineName};
 
+use super::may_rest_on_one_machine;
 use crate::State;
 use crate::leader::{Clock, JobCoordinator, Jobs, Output, Proposal, Registry};
 use crate::state::{Exported, Job, JobOp, WrittenExport};
@@ -70,7 +71,9 @@ impl Exports {
                 }
                 work => work,
             };
-            let has_machines = inventory.staying().nth(COPIES - 1).is_some();
+            // The export is itself the lasting copy, so a provisional checkpoint will do for it.
+            let fewest = if may_rest_on_one_machine(job, Demand::default()) { 1 } else { 2 };
+            let has_machines = inventory.staying().nth(fewest - 1).is_some();
             let work =
                 work.or_else(|| begin(job, jobs.get(job.id), has_machines, inventory, now, out));
             let Some(mut work) = work else { continue };
@@ -110,7 +113,7 @@ impl Exports {
     }
 }
 
-/// Begins what is due for a job. `has_machines` says whether enough are up to save a checkpoint.
+/// Begins what is due for a job. `has_machines` says whether enough are up to take a checkpoint.
 fn begin(
     job: &Job,
     coordinator: Option<&JobCoordinator>,
@@ -154,7 +157,7 @@ fn begin(
         } else if !is_on_workers {
             "it has not run yet"
         } else {
-            "that takes three machines"
+            "too few machines are up"
         };
         let why = job.checkpoints.not_saved.as_deref().unwrap_or(cause);
         let outcome = Err(format!("the job has no saved checkpoint: {why}"));

@@ -428,7 +428,8 @@ impl Checkpointer {
             return;
         }
         let may_defer = !(is_late || demand.is_awaited());
-        let wants_provisional = ((demand.is_for_files || is_stuck) && now.has_heard_all())
+        let is_needed = demand.is_for_files || demand.is_exporting || is_stuck;
+        let wants_provisional = (is_needed && now.has_heard_all())
             || (job.checkpoints.replicated().is_none()
                 && (demand.history_bytes > HISTORY_BYTES_PROVISIONAL || demand.is_saved_lost));
         inventory.forgive(schedule.misses(), now.ms);

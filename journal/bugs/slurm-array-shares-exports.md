@@ -1,0 +1,11 @@
+# A member of a job array went on from another's export
+
+**Found by** an independent tester (a model), on Slurm and unattended runs.
+
+**How it showed.** Member 2 had never run. It loaded member 1's fields, and exited with 0.
+
+**Cause.** The folder of exports was named after Slurm's job name, which all members share, as do all lines without `--job-name`.
+
+**Fix.** Each member has its own job name and subfolder. The commands that have exported are noted, and a line with no name and no `STENCIL_RESTART` is refused another's export.
+
+**Test.** `test_no_run_goes_on_from_the_export_of_another` in `deploy/slurm/test.sh`.
