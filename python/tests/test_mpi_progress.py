@@ -5,7 +5,6 @@ import signal
 
 import pytest
 from mpi_lab import build_loop, running
-from support import run
 
 # The library makes this call while it saves a rank.
 STOPS_IN_A_SAVE = """
