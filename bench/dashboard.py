@@ -19,6 +19,8 @@ KEPT = ["label", "partitions", "cores", "timed_wall_s", "tasks_per_s", "leader_c
 
 def watch(url, name, stop, sizes):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    url, token = url.split("?token=")
+    opener.addheaders = [("Authorization", f"Bearer {token}")]
 
     def get(path):
         with opener.open(f"{url}api/{path}?name={name}") as response:

@@ -14,29 +14,28 @@ const POLICY: &str = "default-src 'self'; img-src 'self' data:; frame-ancestors 
 
 pub(crate) struct Gate {
     /// The token is kept as a hash, because hashes are compared in constant time.
-    token: Option<blake3::Hash>,
+    token: blake3::Hash,
+    is_local: bool,
     /// The cookie's name. It includes our port, because browsers share cookies among all ports of a
     /// host.
     cookie: String,
 }
 
 impl Gate {
-    pub fn new(token: Option<&str>, port: u16) -> Self {
-        let token = token.map(|token| blake3::hash(token.as_bytes()));
-        Self { token, cookie: format!("stencil{port}=") }
+    pub fn new(token: &str, is_local: bool, port: u16) -> Self {
+        let token = blake3::hash(token.as_bytes());
+        Self { token, is_local, cookie: format!("stencil{port}=") }
     }
 
     /// The refusal or the redirection for a request, or `None` if the request is to be served.
     fn stop(&self, request: &Request) -> Option<Response> {
         let header = |name| request.headers().get(name).and_then(|v| v.to_str().ok()).unwrap_or("");
-        let Some(token) = self.token else {
-            // Without this check of the host, any web site could read the dashboard by pointing a
-            // name of its own at 127.0.0.1.
+        // Any web site could point a name of its own at 127.0.0.1.
+        if self.is_local && !is_loopback(header(header::HOST)) {
             let why = "Open this as localhost, or give `stencil dashboard` a --token-file.\n";
-            let is_local = is_loopback(header(header::HOST));
-            return (!is_local).then(|| (StatusCode::FORBIDDEN, why).into_response());
-        };
-        let is_right = |given: &&str| blake3::hash(given.as_bytes()) == token;
+            return Some((StatusCode::FORBIDDEN, why).into_response());
+        }
+        let is_right = |given: &&str| blake3::hash(given.as_bytes()) == self.token;
         let query = request.uri().query().unwrap_or("").split('&');
         if let Some(given) = query.filter_map(|pair| pair.strip_prefix("token=")).find(is_right) {
             let cookie = format!("{}{given}; HttpOnly; SameSite=Lax; Path=/", self.cookie);
@@ -79,15 +78,18 @@ fn is_loopback(host: &str) -> bool {
 mod tests {
     use super::*;
 
-    fn verdict(token: Option<&str>, uri: &str, name: HeaderName, value: &str) -> u16 {
+    fn verdict(is_local: bool, uri: &str, name: HeaderName, value: &str) -> u16 {
         let request = Request::get(uri).header(name, value).body(().into()).unwrap();
-        Gate::new(token, 80).stop(&request).map_or(200, |response| response.status().as_u16())
+        Gate::new("secret", is_local, 80)
+            .stop(&request)
+            .map_or(200, |response| response.status().as_u16())
     }
 
     #[test]
-    fn without_a_token_only_the_loopback_may_be_named() {
-        let of = |host| verdict(None, "/", header::HOST, host);
-        assert_eq!(["localhost:1", "127.0.0.1", "[::1]:80"].map(of), [200; 3]);
+    fn on_the_loopback_no_other_host_may_be_named_and_the_token_is_needed_too() {
+        let of = |host| verdict(true, "/?token=secret", header::HOST, host);
+        assert_eq!(["localhost:1", "127.0.0.1", "[::1]:80"].map(of), [303; 3]);
+        assert_eq!(verdict(true, "/", header::HOST, "localhost"), 401);
         assert_eq!(
             ["localhost.evil.org", "127.0.0.1.evil.org:80", "10.0.0.1", ""].map(of),
             [403; 4]
@@ -96,7 +98,7 @@ mod tests {
 
     #[test]
     fn a_token_is_needed_whole() {
-        let of = |uri, name, value| verdict(Some("secret"), uri, name, value);
+        let of = |uri, name, value| verdict(false, uri, name, value);
         assert_eq!(of("/?token=secret", header::HOST, "a"), 303);
         assert_eq!(of("/metrics", header::AUTHORIZATION, "Bearer secret"), 200);
         assert_eq!(of("/", header::COOKIE, "a=b; stencil80=secret"), 200);

@@ -32,8 +32,10 @@ const REQUEST_BYTES_MAX: usize = 32 << 10;
 pub struct Config {
     /// The cluster.
     pub cluster: Cluster,
-    /// What a visitor must present. Without one, only requests addressed to the loopback are served.
-    pub token: Option<String>,
+    /// What a visitor must present.
+    pub token: String,
+    /// Whether only requests that are addressed to the loopback are served.
+    pub is_local: bool,
 }
 
 /// Serves on `listener` for as long as the process lives.

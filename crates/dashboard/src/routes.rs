@@ -30,7 +30,7 @@ struct Job {
     name: String,
 }
 
-pub(crate) fn router(Config { cluster, token }: Config, port: u16) -> Router {
+pub(crate) fn router(Config { cluster, token, is_local }: Config, port: u16) -> Router {
     let cluster_route =
         |State(feed)| answer(feed, |feed| Some(Json(feed.with_status(view::cluster))));
     let job = move |State(feed), Query(Job { name })| {
@@ -45,7 +45,7 @@ pub(crate) fn router(Config { cluster, token }: Config, port: u16) -> Router {
     let assets = ASSETS.into_iter().fold(Router::new(), |router, (path, kind, body)| {
         router.route(path, get(([(header::CONTENT_TYPE, kind)], body)))
     });
-    let gate = Arc::new(Gate::new(token.as_deref(), port));
+    let gate = Arc::new(Gate::new(&token, is_local, port));
     assets
         .route("/api/cluster", get(cluster_route))
         .route("/api/job", get(job))

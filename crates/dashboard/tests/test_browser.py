@@ -10,6 +10,7 @@ import subprocess
 import time
 import urllib.error
 import urllib.request
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -105,6 +106,17 @@ def fetch(url, **headers):
         return error.code
 
 
+def fetch_from(site, path):
+    root, token = site["url"].split("?token=")
+    return fetch(root + path, Authorization=f"Bearer {token}")
+
+
+def test_a_token_guards_it_on_the_loopback(cluster):
+    with cluster.dashboard() as site:
+        for path in ["", "api/cluster", "api/job?name=any", "metrics"]:
+            assert fetch(f"http://127.0.0.1:{site['port']}/{path}") == 401
+
+
 def test_it_shows_a_job_through_a_move_a_crash_a_failover_and_a_stall(cluster, page):
     with cluster.dashboard() as site:
         page.goto(site["url"])
@@ -176,8 +188,8 @@ def test_the_jump_to_an_export_is_not_drawn_as_speed(cluster, page, tmp_path):
     resume = ["--name", "second", "--resume-from", tmp_path / "export"]
     with cluster.dashboard() as site, cluster.running(*ring, *resume):
         wait_for(lambda: len(cluster.ask("status")["jobs"]) == 2)
-        url = site["url"] + "api/job?name=second"
-        points = wait_for(lambda: fetch(url) != 404 and json.loads(fetch(url)).get("progress"))
+        second = partial(fetch_from, site, "api/job?name=second")
+        points = wait_for(lambda: second() != 404 and json.loads(second()).get("progress"))
         assert points[0][1] >= exported > 100
         page.goto(site["url"])
         wait_for(lambda: page.locator("#timeline").is_visible() and colours(page, "#timeline") > 2)
@@ -227,7 +239,7 @@ def test_a_token_guards_it_beyond_the_loopback(cluster, page):
 def test_prometheus_can_read_the_metrics(cluster):
     with cluster.dashboard() as site, cluster.ocean():
         wait_for(lambda: any(job["iteration"] for job in cluster.ask("status")["jobs"]))
-        families = text_string_to_metric_families(fetch(site["url"] + "metrics"))
+        families = text_string_to_metric_families(fetch_from(site, "metrics"))
         samples = [sample for family in families for sample in family.samples]
     values = {s.name: s.value for s in samples if s.labels in ({}, {"name": NAME})}
     assert values["stencil_has_leader"] == 1 and values["stencil_job_partitions"] == 68

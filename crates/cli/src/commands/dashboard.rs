@@ -12,10 +12,10 @@ const TOKEN_LENGTH_MIN: usize = 16;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// Where to serve, with port 0 for any. Beyond the loopback, a token is needed to look
+    /// Where to serve, with port 0 for any
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8780")]
     listen: SocketAddr,
-    /// Demand the token in this file, even on the loopback [default: a random one, if needed]
+    /// Demand the token in this file, as Prometheus needs [default: a random one]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
     #[command(flatten)]
@@ -24,10 +24,9 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     let cluster = args.cluster.connect()?;
-    let random = || format!("{:032x}", rand::random::<u128>());
     let token = match &args.token_file {
-        Some(path) => Some(read_token(path)?),
-        None => (!args.listen.ip().is_loopback()).then(random),
+        Some(path) => read_token(path)?,
+        None => format!("{:032x}", rand::random::<u128>()),
     };
     let listener = TcpListener::bind(args.listen).map_err(|error| {
         Error::bad_input(format!(
@@ -43,12 +42,15 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         false => address.to_string(),
     };
     // A token from a file is meant to last, so it stays out of logs.
-    let shown = token.as_ref().filter(|_| args.token_file.is_none());
+    let shown = args.token_file.is_none().then_some(&token);
+    let is_local = shown.is_some() && address.ip().is_loopback();
     let url = format!("http://{host}/{}", shown.map_or(String::new(), |t| format!("?token={t}")));
     context.emit(&json!({ "url": url, "port": address.port() }), || {
-        format!("The dashboard is at {url}\nPrometheus can scrape http://{host}/metrics")
+        format!(
+            "The dashboard is at {url}\nPrometheus can scrape http://{host}/metrics, with the token"
+        )
     });
-    stencil_dashboard::serve(listener, Config { cluster, token }).map_err(Error::failed)
+    stencil_dashboard::serve(listener, Config { cluster, token, is_local }).map_err(Error::failed)
 }
 
 fn read_token(path: &Path) -> Result<String> {
