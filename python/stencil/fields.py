@@ -399,6 +399,11 @@ class Messages(Field):
             launch.outbox(self._handle, self._topology._neighbours, self.dtype.name)
         elif use.through is None:
             raise BadInput(f"send `{self.name}` with write(), or receive it with halo()")
+        elif use.through is not self._topology:
+            raise BadInput(
+                f"`{self.name}` travels only along the edges of the grid or graph that declared "
+                f"it; receive it with halo({self.name})"
+            )
         else:
             super()._bind(launch, use)
 

@@ -231,15 +231,9 @@ class Job(JobCore):
         axes = shared = self._axes.setdefault(tiling.shape, Axes(len(tiling.shape)))
         if dims or coords:
             axes = Axes.declared(tiling.shape, dims or tuple(coords or ()), coords or {})
-        is_first = not self.partitions
         with axes.undone_on_error():
-            grid = Grid(self, tiling, halo, periodic, fold, corners, star, mask, ghosts, axes)
+            grid = Grid(self, tiling, halo, periodic, fold, corners, star, mask, ghosts, axes, cost)
         shared.dims = shared.dims or axes.dims
-        if cost is not None:
-            grid._hint_costs(cost)
-        elif grid._land is not None and is_first:
-            # Most kernels skip land, but it still costs memory, halos and some of their time.
-            grid._hint_costs(np.where(grid._land, np.float32(0.25), np.float32(1)))
         self._label_fields()
         return grid
 
@@ -320,13 +314,16 @@ class Job(JobCore):
         any unit. It guides the first placement.
         """
         ids = [*(partitions if isinstance(partitions, Iterable) else range(partitions))]
-        graph = Graph(self, ids, edges)
-        if isinstance(cost, Mapping):
-            self._native.hint_costs([*cost.items()])
-        elif cost is not None:
+        if cost is not None and not isinstance(cost, Mapping):
             if len(costs := [*cost]) != len(ids):
                 raise BadInput(f"`cost` has {len(costs)} items, for {len(ids)} partitions")
-            self._native.hint_costs([*zip(ids, costs, strict=True)])
+            cost = dict(zip(ids, costs, strict=True))
+        hints = [(partition, float(it)) for partition, it in (cost or {}).items()]
+        if absent := {partition for partition, _ in hints} - {*ids, *self.partitions}:
+            raise BadInput(f"`cost` names partition {min(absent)}, which is not in the job")
+        graph = Graph(self, ids, edges)
+        if cost is not None:
+            self._native.hint_costs(hints)
         return graph
 
     def edit(self, *, remove: Iterable[int] = (), add: Iterable[int] = ()) -> None:

@@ -63,6 +63,7 @@ class Grid(Topology, GridCore):
         mask: ArrayLike | None,
         ghosts: bool,
         axes: Axes,
+        cost: ArrayLike | None,
     ) -> None:
         self._job, self._tiling, self._axes = job, tiling, axes
         self.shape = tiling.shape
@@ -86,10 +87,16 @@ class Grid(Topology, GridCore):
         diagonals = corners or self._has_spare_diagonals
         land, inland_bytes = (None if it is None else it.tobytes() for it in (self._land, inland))
         tiles = (self.tiles, tiling.is_auto)
+        if cost is None and self._land is not None and not job.partitions:
+            # Most kernels skip land, but it still costs memory, halos and some of their time.
+            cost = np.where(self._land, np.float32(0.25), np.float32(1))
+        costs = None if cost is None else self._checked_costs(cost)
         with job._sharing_with(self):
             self._handle = job._native.grid(
                 tiles, (wraps, fold), halo, diagonals, (sea, self.shape, land, inland_bytes)
             )
+        if costs is not None:
+            self._hint_costs(costs)
 
     @cached_property
     def _neighbours(self) -> _native.Topology:
@@ -143,13 +150,16 @@ class Grid(Topology, GridCore):
                 land = before & land & after
         return land
 
-    def _hint_costs(self, cost: ArrayLike) -> None:
-        """Passes on the cost of each tile. Cells that are NaN, as land may be, count as nothing."""
+    def _checked_costs(self, cost: ArrayLike) -> Array:
         if (labels := Labels.of(cost)) and np.size(cost) == prod(self.shape):
             cost = self._axes.align(labels, (), "`cost`").take(np.asarray(cost))
         given = np.ma.filled(np.ma.asarray(cost, dtype=np.float64), 0.0)
         if given.shape not in (self.shape, self.tiles):
             raise BadInput(f"`cost` has shape {given.shape}, not {self.shape} or {self.tiles}")
+        return given
+
+    def _hint_costs(self, given: Array) -> None:
+        """Passes on the cost of each tile. Cells that are NaN, as land may be, count as nothing."""
         by_cell = given.shape == self.shape
         parts = ((p, given[self.index(p)] if by_cell else given.flat[p]) for p in self.partitions)
         self._job._native.hint_costs([(tile, float(np.nansum(part))) for tile, part in parts])
@@ -377,7 +387,8 @@ class Graph(Topology):
 
     def __init__(self, job: JobCore, partitions: Iterable[int], edges: Edges) -> None:
         self._job, self._handle = job, job._native.graph()
-        self.edit(add=sorted(set(partitions) - set(job.partitions)), connect=edges)
+        added = sorted(set(partitions) - set(job.partitions))
+        job._edit([], [], added, [(self._handle, *edge) for edge in edges], floods=False)
 
     def edit(
         self,

@@ -104,9 +104,14 @@ class JobCore(Described):
             new._require_land(boxes)
         yield
         self._grids.append(new)
+        self._keep_land([*(added for _ in shapes), present], str(len(self._grids)))
+
+    def _keep_land(self, foreign: list[set[int]], occasion: str) -> None:
+        """Gives each grid the partitions that are in the job for another grid, mesh or graph."""
+        shapes = [grid.shape for grid in self._grids]
         for at, grid in enumerate(self._grids):
-            if shared := grid._left_out & (present if grid is new else added):
-                serial, nth = f"{at} of {len(self._grids)}", shapes[:at].count(grid.shape)
+            if shared := grid._left_out & foreign[at]:
+                serial, nth = f"{at} of {occasion}", shapes[:at].count(grid.shape)
                 exported_land.declare(self._native, serial, nth, grid._tiling, shared)
             grid._foreign |= shared
             for handle in (grid._handle, vars(grid).get("_neighbours", grid._handle)):
@@ -118,10 +123,15 @@ class JobCore(Described):
             if len(grid.partitions) + len(grid._always_land) < prod(grid.tiles):
                 self._native.add_corners(grid._handle)
 
-    def _edit(self, gone: Any, remove: Any, add: Any, new: Any) -> None:
+    def _edit(self, gone: Any, remove: Any, add: Any, new: Any, floods: bool = True) -> None:
+        """Unless it `floods`, tiles of land stay land although their partitions are added."""
         if min((*remove, *add, *(min(edge[1:]) for edge in gone + new)), default=0) < 0:
             raise BadInput("the ids of partitions start at 0")
-        if dry := [tile for grid in self._grids for tile in add if tile in grid._always_land]:
+        land = (
+            set() if floods else {it for grid in self._grids for it in add if it in grid._left_out}
+        )
+        wet = [it for it in add if it not in land]
+        if dry := [tile for grid in self._grids for tile in wet if tile in grid._always_land]:
             raise BadInput(
                 f"tile {dry[0]} is land on a grid with ghosts=True, which cannot be flooded; mark "
                 "it as sea in the mask, and keep it out with job.edit(remove=...) until then"
@@ -129,7 +139,7 @@ class JobCore(Described):
         if any(grid._is_mesh and it < prod(grid.tiles) for grid in self._grids for it in remove):
             raise BadInput("an edit cannot remove a part of a mesh; launch `over` a subset instead")
         for grid in self._grids:
-            if grid._is_regridded and (edited := grid._among([*remove, *add])):
+            if grid._is_regridded and (edited := grid._among([*remove, *wet])):
                 raise BadInput(
                     f"partition {edited[0]} is a tile of a grid that has a regridder, so no edit "
                     "can add or remove it; mark it as sea in the mask, and launch `over` a subset"
@@ -139,6 +149,8 @@ class JobCore(Described):
         for output in outputs:
             output._settle()
         self._native.edit(gone, remove, add, new)
+        if land := land - {it for grid in self._grids for it in grid._foreign}:
+            self._keep_land([land] * len(self._grids), f"a graph with {min(land)}")
         self._link_corners()
         for output in outputs:
             output._choose_writers()

@@ -222,7 +222,11 @@ impl Import {
         let schema = structure.schema();
         let mut edit = graph.edit_from(structure);
         let follows_mask = |id: &mut PartitionId| {
-            let has_it = |it: &Topology| matches!(it, Topology::Grid(grid) if grid.contains(*id));
+            let has_it = |it: &Topology| match it {
+                Topology::Grid(grid) => grid.contains(*id),
+                Topology::Indexed(lists) => id.index() < lists.parts().len(),
+                _ => false,
+            };
             self.edited().is_some() && !self.has_edited(id) && schema.topologies.iter().any(has_it)
         };
         let opened = edit.remove.extract_if(.., follows_mask).last();
