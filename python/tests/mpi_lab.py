@@ -10,6 +10,7 @@ from subprocess import Popen
 
 from support import PATIENCE_S, Cluster, children, run, start, wait_for
 
+OFTEN = "--checkpoint-every", 0.2
 HEADERS = "mpi fcntl signal stdint stdio stdlib string sys/mman sys/stat sys/syscall unistd"
 MAIN = """
 int main(int argc, char **argv) {{
@@ -98,8 +99,10 @@ class Running:
 
 
 @contextmanager
-def running(cluster: Cluster, folder: Path, *options: object, ranks: int = 2) -> Iterator[Running]:
-    line = "mpirun", "--cluster", cluster.folder, "--name", "job", "--checkpoint-every", 0.2
+def running(
+    cluster: Cluster, folder: Path, *options: object, ranks: int = 2, saving: tuple = OFTEN
+) -> Iterator[Running]:
+    line = "mpirun", "--cluster", cluster.folder, "--name", "job", *saving
     with open(folder / "printed", "w") as printed, open(folder / "errors", "w") as errors:
         words = *line, "--no-balance", "-n", ranks, *options, "./model"
         driver = start(*words, cwd=folder, stdout=printed, stderr=errors)

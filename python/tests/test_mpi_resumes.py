@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import subprocess
 
 import pytest
 from mpi_lab import build_loop, running
@@ -140,3 +141,48 @@ def test_ranks_are_restored_only_once_their_mapped_files_are_back(own_cluster, t
         job.end()
     resume(job, export)
     assert not [it for it in own_cluster.events("resumed", "resumed") if "left out" in it["reason"]]
+
+
+APPENDS = {
+    "before": 'FILE *log = fopen("history", "a")',
+    "each": 'if (!me) fprintf(log, "%d ", step), fflush(log)',
+}
+RARELY = "--checkpoint-every", 10000, "--work-lost-max", "none"
+
+
+def advance(job):
+    now = wait_for(lambda: job.figure("iteration"))
+    wait_for(lambda: job.figure("iteration") > now + 1)
+
+
+def test_a_cluster_that_is_put_back_from_a_copy_rolls_the_files_back(own_cluster, tmp_path):
+    build_loop(tmp_path, **APPENDS)
+    for is_copied in False, True:
+        with running(own_cluster, tmp_path, saving=RARELY) as job:
+            advance(job)
+        own_cluster.run("down")
+        if is_copied:
+            shutil.rmtree(own_cluster.folder)
+            (tmp_path / "copy").rename(own_cluster.folder)
+        else:
+            subprocess.run(["cp", "-a", own_cluster.folder, tmp_path / "copy"], check=True)
+        own_cluster.run("up")
+    with running(own_cluster, tmp_path, saving=RARELY) as job:
+        advance(job)
+        job.end()
+    assert_is_whole(job)
+
+
+def test_an_export_just_before_a_failure_outlasts_the_retry(own_cluster, tmp_path):
+    build_loop(tmp_path, **APPENDS)
+    with running(own_cluster, tmp_path, saving=RARELY) as job:
+        advance(job)
+        own_cluster.run("export", "job", tmp_path / "export")
+        os.kill(job.ranks()[0], signal.SIGBUS)
+        assert job.driver.wait(PATIENCE_S) == 128 + signal.SIGBUS
+    own_cluster.run("retry", "job")
+    with running(own_cluster, tmp_path, saving=RARELY) as job:
+        advance(job)
+        job.end()
+    resume(job, tmp_path / "export")
+    assert_is_whole(job)

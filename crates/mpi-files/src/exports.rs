@@ -80,12 +80,39 @@ pub fn number_attempt(
     attempt: u32,
     is_current: impl Fn() -> bool,
 ) -> Result<u64> {
+    number(working_directory, [first, job], attempt, is_current, false)
+}
+
+/// The same, for an attempt that is about to roll back. A cluster whose folders were put back from a
+/// copy numbers its attempts as it has before, so this gives a new number if the listed one has served.
+pub fn number_rollback(
+    working_directory: &Path,
+    first: u64,
+    job: u64,
+    attempt: u32,
+    is_current: impl Fn() -> bool,
+) -> Result<u64> {
+    number(working_directory, [first, job], attempt, is_current, true)
+}
+
+fn number(
+    working_directory: &Path,
+    [first, job]: [u64; 2],
+    attempt: u32,
+    is_current: impl Fn() -> bool,
+    must_be_unused: bool,
+) -> Result<u64> {
     let base = first_attempt(working_directory, first, job)?;
     let store = Store::find(working_directory, first, base)?;
-    let mut least = base;
+    let used = store.latest_attempt()?;
+    let used = used.filter(|&it| must_be_unused && generation_of(it) == generation_of(base));
+    let (mut least, mut found) = (base, None);
     loop {
         let place = store.root.join(format!("attempt-{least}"));
         if !is_there(&place) {
+            if let Some(number) = found.filter(|_| found > used) {
+                return Ok(number);
+            }
             ensure!(is_current(), store.why_closed());
             unless(ErrorKind::AlreadyExists, symlink(attempt.to_string(), &place))?;
             sync(&store.root)?;
@@ -93,7 +120,7 @@ pub fn number_attempt(
         let listed: u32 = place.read_link()?.to_string_lossy().parse()?;
         let number = least.max(base + u64::from(listed));
         if listed == attempt {
-            return Ok(number);
+            found = Some(number);
         }
         least = number + 1;
     }
@@ -152,6 +179,26 @@ pub fn note_resume(store: &Store, epoch: u64) -> io::Result<()> {
     mark(&store.gated(&store.root), "resumed", generation_of(store.attempt), epoch)
 }
 
+/// Notes that this attempt is about to undo all from `epoch` on. After a recovery from an older log,
+/// that may be more than the job had released.
+pub fn note_rollback(store: &Store, epoch: u64) -> io::Result<()> {
+    let root = store.gated(&store.root);
+    for ([generation, saved, _], place) in entries(&root, "saved")? {
+        if generation == generation_of(store.attempt) && saved > epoch {
+            unless(ErrorKind::NotFound, fs::remove_file(place))?;
+        }
+    }
+    mark(&root, "undone", store.attempt, epoch)
+}
+
+/// Whether an earlier job may have exported this period's epoch after its driver last looked.
+pub fn may_be_exported(store: &Store, period: Period) -> io::Result<bool> {
+    let Some(generation) = period.attempt.map(generation_of) else { return Ok(false) };
+    Ok(generation < generation_of(store.attempt)
+        && period.epoch > 0
+        && latest_marks(store, "saved")?.get(&generation) <= Some(&period.epoch))
+}
+
 /// Fails if the files no longer descend from those that `attempt` had at `epoch`.
 pub fn check_descent(working_directory: &Path, first: u64, attempt: u64, epoch: u64) -> Result<()> {
     let root = Store::find(working_directory, first, attempt)?.root;
@@ -160,6 +207,13 @@ pub fn check_descent(working_directory: &Path, first: u64, attempt: u64, epoch: 
             generation <= generation_of(attempt) || from >= epoch,
             "a resume from iteration {from} has undone files that this export needs; resume from \
              that one's export, or from a later job's"
+        );
+    }
+    for ([by, from, _], _) in entries(&root, "undone")? {
+        ensure!(
+            by <= attempt || from >= epoch,
+            "the job has since gone back to iteration {from}, as after a recovery, which undid files \
+             that this checkpoint needs; resume from an export of before then, or from a newer one"
         );
     }
     Ok(())

@@ -31,6 +31,7 @@ mod notes;
 mod outputs;
 mod plan;
 mod recorder;
+mod renumbering;
 mod stage;
 mod store;
 mod sums;
@@ -46,7 +47,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
 pub use descriptors::note_standard_streams;
-pub use exports::{check_descent, forget, generation_of, note_needs, number_attempt, prepare};
+pub use exports::{
+    check_descent, forget, generation_of, note_needs, number_attempt, number_rollback, prepare,
+};
 pub use mailbox::{Mailbox, Variables};
 pub use merging::prune;
 pub use plan::would_put_back;

@@ -25,7 +25,7 @@ pub fn prune(working_directory: &Path, job: u64, attempt: u64) -> Result<()> {
     let Some(saved) = exports::saved_epoch(&store)? else { return Ok(()) };
     let (exported, mut kept) = (exports::exported_epochs(&store)?, Vec::new());
     for period in store.periods(saved)?.earlier {
-        if exported.contains(&period.epoch) {
+        if exported.contains(&period.epoch) || exports::may_be_exported(&store, period)? {
             kept.push(period);
             continue;
         }

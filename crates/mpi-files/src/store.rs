@@ -10,6 +10,7 @@
 //!     export-SERIES-EPOCH            an export needs this epoch
 //!     outputs                        what ranks wrote before the first period that remains
 //!     attempt-ATTEMPT                the job's own number for its first attempt from this one on
+//!     undone-ATTEMPT-EPOCH           that attempt began by going back to this epoch
 //!     gate-ATTEMPT                   a link to `/`, for as long as the attempt may change files
 //!     stage-ATTEMPT/                 a folder through which it changes names, for as long
 //!     store-HASH                     a link to the job's store on another file system

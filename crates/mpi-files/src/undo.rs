@@ -16,7 +16,7 @@ use crate::notes::Histories;
 use crate::plan::{self, cannot_put_back as why};
 use crate::stage::{self, Stage};
 use crate::store::{BLOCK_BYTES, KeptFile, Original, Store, if_there, is_own, sync, unless};
-use crate::{exports, inputs, merging};
+use crate::{exports, inputs, merging, renumbering};
 
 /// Starts an attempt: fences the earlier ones, and undoes what their ranks did from `epoch` on. No rank
 /// of the attempt may run before it returns. A replay fails if a file that they read meanwhile has
@@ -26,6 +26,7 @@ pub fn roll_back(working_directory: &Path, job: u64, attempt: u64, epoch: u64) -
     plan::check_unfenced(&store, epoch)?;
     store.take_over()?;
     stage::close_earlier(&store)?;
+    renumbering::follow_inodes(&store)?;
     merging::drop_undone(&store)?;
     if store.periods(epoch)?.due[0].attempt == Some(attempt) {
         return Ok(());
@@ -35,6 +36,7 @@ pub fn roll_back(working_directory: &Path, job: u64, attempt: u64, epoch: u64) -
     if plan::is_resume(&store, &periods) {
         exports::note_resume(&store, first)?;
     }
+    exports::note_rollback(&store, epoch)?;
     Undo { store: &store, files: notes.files }.put_back(&notes.names)?;
     notes.inputs.iter().try_for_each(|(path, &version)| inputs::check(path, version))?;
     // This commits the rollback, since it takes the place of all periods from its epoch on.

@@ -48,6 +48,7 @@ pub fn drive(job: &mut Job, program: &Program, cluster: &Cluster, spec: &JobSpec
     config.extend(mailbox.iter().flat_map(|it| it.0.as_os_str().as_encoded_bytes()));
     let checkpoint_every = spec.checkpoint_every_ms.map(Duration::from_millis);
     let mut exports = ExportWatch::new(cluster, &spec.name, checkpoint_every);
+    exports.update(folder, first, id);
     let kernel = job.builtin_with(kernel::NAME, config)?;
     let phase = |phase: u64| Launch::new(kernel).writes(images).param(phase).reduce(Reduce::Sum);
     let wanted = checkpoint_every.map_or(pace::ITERATION, |every| pace::ITERATION.min(every / 4));
@@ -64,6 +65,10 @@ pub fn drive(job: &mut Job, program: &Program, cluster: &Cluster, spec: &JobSpec
         let has_ended = job.launch(&run.overwrites(printed).reduce(Reduce::Sum))?[0];
         let epoch = job.iteration().0;
         let ran = end_and_show(job, printed).inspect_err(|error| {
+            if matches!(error, Error::Failed(_) | Error::Cancelled) {
+                // A retry forgets the job's events.
+                exports.update(folder, first, id);
+            }
             if matches!(error, Error::Failed(_)) {
                 let texts = mailbox.iter().flat_map(|it| it.last_words(epoch));
                 // The job's failure is what its user must hear of.

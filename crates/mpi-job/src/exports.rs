@@ -34,7 +34,11 @@ impl<'a> ExportWatch<'a> {
     /// Returns whether the store now knows of every export. If not, it merely keeps more for a while.
     pub fn update(&mut self, folder: &Path, first: u64, job: u64) -> bool {
         self.asked = Instant::now();
-        let Ok(snapshot) = self.cluster.status_snapshot(self.name, self.known) else {
+        let snapshot = self.cluster.status_snapshot(self.name, self.known).ok();
+        // Once the job has ended, another may take its name.
+        let Some(snapshot) =
+            snapshot.filter(|it| self.known.is_none_or(|own| own.job == it.known.job))
+        else {
             return false;
         };
         let exports = Vec::from_iter(snapshot.events.iter().filter_map(export_in));

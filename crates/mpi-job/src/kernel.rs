@@ -47,6 +47,7 @@ pub fn register(registry: &mut Registry) {
             host: host.into(),
             first_job,
             mailbox: (!path.is_empty()).then(|| files::Mailbox(OsStr::from_bytes(path).into())),
+            ids: OnceLock::new(),
             attempt: OnceLock::new(),
             here: Mutex::default(),
             latest: Mutex::default(),
@@ -61,8 +62,10 @@ struct Ranks {
     first_job: u64,
     /// A job that an earlier release began has none.
     mailbox: Option<files::Mailbox>,
-    /// The id of the store of the ranks' files, and its number for this attempt.
-    attempt: OnceLock<(u64, u64)>,
+    /// The id of the store of the ranks' files, and this job's in that.
+    ids: OnceLock<(u64, u64)>,
+    /// That store's number for this attempt, once [`UNDO`] has settled it.
+    attempt: OnceLock<u64>,
     here: Mutex<BTreeMap<u32, Weak<SharedProcess>>>,
     /// The latest iteration to be run.
     latest: Mutex<Option<(Iteration, Outcome)>>,
@@ -115,12 +118,11 @@ impl Ranks {
         self.host.program.folder.as_ref()
     }
 
-    fn attempt(&self, lineage: &Lineage) -> Result<(u64, u64), Failure> {
-        if let Some(&attempt) = self.attempt.get() {
-            return Ok(attempt);
+    fn ids(&self, lineage: &Lineage) -> Result<(u64, u64), Failure> {
+        if let Some(&ids) = self.ids.get() {
+            return Ok(ids);
         }
         let (mut store, mut job) = (self.first_job, lineage.job);
-        let is_current = || stencil_kernels::is_current(*lineage);
         if let Some(mailbox) = &self.mailbox
             && mailbox.is_foreign()?
         {
@@ -128,8 +130,21 @@ impl Ranks {
             (store, job) = (!store, !job);
             mailbox.prepare_own_store(self.folder(), store, job)?;
         }
+        Ok(*self.ids.get_or_init(|| (store, job)))
+    }
+
+    /// The store's id, and its number for this attempt.
+    fn attempt(&self, lineage: &Lineage, phase: u64) -> Result<(u64, u64), Failure> {
+        let (store, job) = self.ids(lineage)?;
+        if let Some(&attempt) = self.attempt.get() {
+            return Ok((store, attempt));
+        }
+        let is_current = || stencil_kernels::is_current(*lineage);
         let number = files::number_attempt(self.folder(), store, job, lineage.attempt, is_current)?;
-        Ok(*self.attempt.get_or_init(|| (store, number)))
+        if [OPEN, RUN].contains(&phase) {
+            self.attempt.get_or_init(|| number);
+        }
+        Ok((store, number))
     }
 
     fn start(&self, id: u32, image: &[u8]) -> Result<Process, Failure> {
@@ -159,10 +174,13 @@ impl Ranks {
     /// Rank 0's part in [`UNDO`]. Unless that rank has a process or has only moved, this puts the
     /// files back as they were when it was saved.
     fn undo(&self, task: &Task<'_>, order: Order, has_process: bool) -> Result<(), Failure> {
-        let Order { job, attempt, .. } = order;
+        let Order { job, mut attempt, .. } = order;
         let (folder, epoch, saved_by) =
             (self.folder(), task.iteration.0, stored_in(task).map(|it| it.0));
-        if !has_process && saved_by != Some(attempt) {
+        if let Some(&lineage) = task.lineage.filter(|_| !has_process && saved_by != Some(attempt)) {
+            let (own, is_current) =
+                (self.ids(&lineage)?.1, || stencil_kernels::is_current(lineage));
+            attempt = files::number_rollback(folder, job, own, lineage.attempt, is_current)?;
             files::check_descent(folder, job, saved_by.unwrap_or(attempt), epoch)?;
             // The files of a rank that may be alive would have to be copied.
             spawn::after_kills(|| ());
@@ -263,7 +281,8 @@ impl ResidentKernel for Ranks {
         peers: &mut dyn Peers,
     ) -> Result<(), KernelError> {
         let (id, lineage) = (task.partition.0, task.lineage.ok_or("it needs a worker")?);
-        let (job, attempt) = self.attempt(lineage).map_err(Failure::on_worker)?;
+        let (job, attempt) =
+            self.attempt(lineage, task.params[0].u64()).map_err(Failure::on_worker)?;
         let (action, round) = (Order::RUN, Round::first(task.iteration.0));
         let order = Order { action, round, budget: 0, job, attempt };
         let done = match task.params[0].u64() {

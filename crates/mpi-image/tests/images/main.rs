@@ -1,6 +1,7 @@
 //! Saves and restores real processes. This program is both the tests and the ranks that they start.
 #![allow(unsafe_code)]
 
+mod backups;
 mod files;
 mod job;
 #[cfg(target_arch = "x86_64")]
@@ -36,7 +37,7 @@ fn main() {
     if let Ok(role) = std::env::var("RANK_ROLE") {
         return process::ROLES.iter().chain(job::ROLES).find(|it| it.0 == role).unwrap().1();
     }
-    let tests = process::TESTS.iter().chain(files::TESTS).chain(modes::TESTS);
+    let tests = process::TESTS.iter().chain(files::TESTS).chain(modes::TESTS).chain(backups::TESTS);
     #[cfg(target_arch = "x86_64")]
     let tests = tests.chain(late::TESTS);
     let trials = tests.map(|&(name, test)| {
