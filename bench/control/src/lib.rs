@@ -93,6 +93,7 @@ pub fn control(
             timeouts: Default::default(),
             trust_disk: false,
             only_joins: false,
+            starts_afresh: true,
         };
         start.send(config).ok();
     }

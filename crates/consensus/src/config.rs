@@ -22,6 +22,8 @@ pub struct Config {
     pub controllers: Vec<Address>,
     /// Whether it is to replace a member, and so must not found a cluster if it finds none.
     pub only_joins: bool,
+    /// Whether to found a cluster, if all members are blank, although nodes may know of another log.
+    pub starts_afresh: bool,
     /// The cluster's credentials.
     pub access: Access,
     /// How quickly a silent leader is replaced.
@@ -40,6 +42,7 @@ impl Config {
             address,
             controllers,
             only_joins,
+            starts_afresh: false,
             access,
             timing,
             compaction,

@@ -3,6 +3,7 @@
 use derive_more::{Display, From};
 use openraft::vote::leader_id_std::CommittedLeaderId;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Where a controller listens, as `host:port`. Every member must spell it the same way.
 pub type Address = String;
@@ -44,12 +45,8 @@ impl MemberId {
 pub struct GroupId(pub u64);
 
 impl GroupId {
-    /// For a cluster that is recovered from a log of this one. Its upper half names this one.
-    pub(crate) fn successor(self) -> Self {
-        Self(self.0 << 32 | u64::from(rand::random::<u32>()))
-    }
-
-    /// Whether this cluster was recovered from a log of `other`, whose other logs were so given up.
+    /// Whether this cluster was recovered from a log of `other` before format 4. The upper half of such
+    /// an id names the one that was given up. Later groups have a [`crate::rejoin::Standing`] instead.
     pub(crate) fn succeeds(self, other: Self) -> bool {
         self != other && self.0 >> 32 == other.0 & u64::from(u32::MAX)
     }
@@ -63,6 +60,14 @@ pub struct RunId(pub u64);
 /// mistaken for a witness that was never told anything.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WitnessId(pub u64);
+
+impl WitnessId {
+    /// The id under which this file counts on `machine`. Copies of one file, as in a machine image,
+    /// must not answer for each other. Doing this twice changes nothing more.
+    pub(crate) fn on(self, machine: &str) -> Self {
+        Self(self.0 >> 32 << 32 | xxh3_64(machine.as_bytes()) >> 32)
+    }
+}
 
 /// What the log says of one member.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -76,6 +76,10 @@ pub enum Waiting {
     ToBeAdded,
     /// It, or the member that was replaced, is still excused. So the others cannot spare one of them.
     ForExcuseToEnd,
+    /// All members are blank, but the nodes on these machines know of a log.
+    ForEarlierLog(Vec<String>),
+    /// These nodes' machines, or controllers, know that the cluster has another log than this one.
+    Displaced(Vec<String>),
 }
 
 impl Waiting {
@@ -98,12 +102,31 @@ const LOST_VOTERS: &str = "most controllers have lost their logs, or are on copi
     last joined; put the newest folders back, or stop the controller with the newest log and run \
     `stencil recover` on its folder";
 
+const LOST_LOGS: &str = "most controllers have lost their logs; stop one that has not, and run \
+    `stencil recover` on its folder; if none is left, empty every folder, and start a controller once \
+    with --start-afresh";
+
+const EARLIER_LOG: &str = "its folder is empty, but this cluster has had a log; start the controllers \
+    on the folders that hold it, or if those are gone for good, start one of them once with \
+    --start-afresh, which gives up its jobs";
+
+const DISPLACED: &str = "the cluster has another log, so this one was given up, or was begun on empty \
+    folders; stop this controller and use the other log's folders, or to give that up for this one, \
+    run `stencil recover` on this folder";
+
 fn or_nodes(controllers: &[Address], machines: &[String]) -> String {
     match (controllers, machines) {
         (_, []) => controllers.join(", "),
         ([], _) => format!("the nodes on {}", machines.join(", ")),
         _ => format!("{}, or for the nodes on {}", controllers.join(", "), machines.join(", ")),
     }
+}
+
+/// Names only the first few, since every node of a large cluster may object.
+fn known_to(names: &[String]) -> String {
+    let (first, rest) = names.split_at(names.len().min(8));
+    let more = if rest.is_empty() { "" } else { " and others" };
+    format!("that log is known to {}{more}", first.join(", "))
 }
 
 impl fmt::Display for Waiting {
@@ -163,11 +186,7 @@ impl fmt::Display for Waiting {
                  if none can return, start the other controllers once with --trust-disk",
                 or_nodes(controllers, machines)
             ),
-            Self::ForRecovery => write!(
-                f,
-                "most controllers have lost their logs; stop one that has not, and run `stencil \
-                 recover` on its folder; if none is left, empty every folder to start afresh"
-            ),
+            Self::ForRecovery => f.write_str(LOST_LOGS),
             Self::ForLostVoters => f.write_str(LOST_VOTERS),
             Self::ToRecover(missing) => write!(
                 f,
@@ -180,6 +199,8 @@ impl fmt::Display for Waiting {
                 f,
                 "waiting for the leader to count on all controllers again; until then, stop no other"
             ),
+            Self::ForEarlierLog(nodes) => write!(f, "{EARLIER_LOG} ({})", known_to(nodes)),
+            Self::Displaced(objectors) => write!(f, "{DISPLACED} ({})", known_to(objectors)),
             Self::ToBeAdded => write!(
                 f,
                 "this address is not a member; tell the leader which controller it replaces"

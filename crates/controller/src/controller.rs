@@ -94,6 +94,12 @@ impl Controller {
         self.announce(&self.process.address.clone());
     }
 
+    /// Makes the ids of this leader's jobs begin at random. Call it directly after
+    /// [`on_leading`](Self::on_leading), unless there can be no other log, as in most simulations.
+    pub fn take_over(&mut self) {
+        self.leader.iter_mut().for_each(Leader::take_over);
+    }
+
     /// Stops leading, if it did, and notes who does.
     pub fn on_following(&mut self, leader: Option<String>) {
         if let Some(deposed) = self.leader.take() {

@@ -24,6 +24,8 @@ const UNTAGGED: [(&str, &str); 8] = [
     ("protocol", "Entry"),
     ("protocol", "Variables"),
 ];
+/// These types of the replicated log are messages, and are in no file.
+const ONLY_SENT: [&str; 5] = ["Answer", "Report", "Request", "WitnessHello", "WitnessQuery"];
 const SINCE: &str = "stencil_formats::since";
 
 /// An item that may bear on an encoding.
@@ -188,12 +190,14 @@ fn the_listings_are_those_of_the_source() {
     let is_logged = |it: &Definition| {
         is_untagged(it) || is(it, "controller", "Command") || is(it, "controller", "State")
     };
-    let untagged = listing(&all, is_untagged);
+    let mut storable = all.clone();
+    storable.retain(|it| !ONLY_SENT.iter().any(|name| is(it, "consensus", name)));
+    let untagged = listing(&storable, is_untagged);
     let marked = untagged.split("\n\n").find(|it| it.contains(SINCE)).unwrap_or_default();
     assert!(marked.is_empty(), "this is stored with no format, so it can gain no field:\n{marked}");
     let listings = [
         ("wire", raft.clone() + &listing(&all, |_| true)),
-        ("log", raft + &listing(&all, is_logged)),
+        ("log", raft + &listing(&storable, is_logged)),
     ];
     for (name, listing) in listings {
         let path = here.join(format!("listings/{name}.txt"));

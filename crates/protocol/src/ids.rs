@@ -6,7 +6,7 @@ use stencil_model::{FieldId, id_type};
 use stencil_placement::RankId;
 
 id_type! {
-    /// A job. Never reused in one cluster, unlike its name.
+    /// A job. Never reused in one cluster, unlike its name, even by another log. Ids rise, with gaps.
     JobId(u64)
 }
 id_type! {
@@ -72,6 +72,8 @@ pub struct Assignment {
     pub attempt: Attempt,
     /// The worker.
     pub rank: RankId,
+    /// Drawn by the leader that began the attempt. Two continuations of one log may count attempts alike.
+    pub origin: u32,
 }
 
 /// One step of an attempt, with loops unrolled. It is the same on every worker.

@@ -56,6 +56,8 @@ pub struct CopyStatus {
     pub copies_min: Option<u32>,
     /// The losses that would take every copy of some pack.
     pub fatal_losses: BTreeSet<CorrelatedLoss>,
+    /// The jobs of other logs of which the stores hold packs. Nothing deletes those.
+    pub unknown_jobs: BTreeSet<JobId>,
 }
 
 /// What keeps a drained machine from being removed.

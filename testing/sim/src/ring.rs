@@ -9,16 +9,20 @@ use stencil_programs::Call;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const KERNEL: &str = "hash neighbours";
+const OTHER: &str = "hash neighbours otherwise";
 const FICKLE: &str = "count calls";
 
 pub(crate) fn register(registry: &mut Registry) {
-    registry.add(KERNEL, |task: &mut Task<'_>| {
-        let own = task.writes[0].as_slice::<u64>()[0] ^ u64::from(task.partition.0);
-        let next = task.halos[0].iter().fold(own, |hash, halo| xxh3_64_with_seed(&halo.data, hash));
-        task.writes[0].as_mut_slice()[0] = next;
-        task.reductions.iter_mut().for_each(|sum| sum.add((next >> 40) as f64));
-        Ok(())
-    });
+    for (name, salt) in [(KERNEL, 0), (OTHER, 1 << 32)] {
+        registry.add(name, move |task: &mut Task<'_>| {
+            let own = task.writes[0].as_slice::<u64>()[0] ^ u64::from(task.partition.0) ^ salt;
+            let next =
+                task.halos[0].iter().fold(own, |hash, halo| xxh3_64_with_seed(&halo.data, hash));
+            task.writes[0].as_mut_slice()[0] = next;
+            task.reductions.iter_mut().for_each(|sum| sum.add((next >> 40) as f64));
+            Ok(())
+        });
+    }
     let calls = AtomicU32::new(0);
     registry.add(FICKLE, move |task: &mut Task<'_>| {
         let calls = f64::from(calls.fetch_add(1, Ordering::Relaxed));
@@ -31,6 +35,11 @@ pub(crate) fn register(registry: &mut Registry) {
 /// The calls of a ring of this many partitions, with a sum in every sixteenth iteration.
 pub fn ring(partitions: u32, iterations: u64) -> Vec<Call> {
     ring_of(&[KERNEL], partitions, iterations)
+}
+
+/// The same, with other data.
+pub fn other_ring(partitions: u32, iterations: u64) -> Vec<Call> {
+    ring_of(&[OTHER], partitions, iterations)
 }
 
 /// The same, with this many copies of the kernel that take turns, an iteration each.

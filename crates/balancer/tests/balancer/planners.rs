@@ -75,7 +75,7 @@ impl Ring {
         (0..iterations).find_map(|_| {
             for rank in self.placement.ranks() {
                 let report = Report {
-                    assignment: Assignment { job: JobId(0), attempt: Attempt(0), rank },
+                    assignment: Assignment { job: JobId(0), attempt: Attempt(0), rank, origin: 0 },
                     done: Position(self.iterations + 1),
                     values: Vec::new(),
                     busy_us: (self.iterations + 1) * self.load_us(rank),

@@ -335,7 +335,12 @@ impl Run {
         }
         for (id, worker) in (0..).zip(&self.workers) {
             let report = Report {
-                assignment: Assignment { job: JobId(0), attempt: Attempt(0), rank: RankId(id) },
+                assignment: Assignment {
+                    job: JobId(0),
+                    attempt: Attempt(0),
+                    rank: RankId(id),
+                    origin: 0,
+                },
                 done: Position(until),
                 values: Vec::new(),
                 busy_us: (worker.busy_ms * 1e3) as u64,

@@ -28,7 +28,7 @@ pub enum Owner<'a> {
     Live(&'a Manifest),
     /// It existed, and has ended.
     Ended,
-    /// It is not in the state, which may be stale. Its packs are left alone.
+    /// It is not in the state, which may be stale or of another log. Its packs are left alone.
     Unknown,
 }
 

@@ -54,7 +54,10 @@ impl Inventory {
     pub fn copy_status<'a>(&self, owner: impl Fn(JobId) -> Owner<'a>) -> CopyStatus {
         let mut status = CopyStatus::default();
         for group @ (job, checkpoint, field) in self.copies.groups() {
-            let Owner::Live(manifest) = owner(job) else { continue };
+            let Owner::Live(manifest) = owner(job) else {
+                status.unknown_jobs.extend(matches!(owner(job), Owner::Unknown).then_some(job));
+                continue;
+            };
             if manifest.uses(field, checkpoint) && manifest.pending() != Some(checkpoint) {
                 for entry in self.copies.entries(group) {
                     let count = entry.holders.len() as u32;

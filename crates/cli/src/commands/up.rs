@@ -16,12 +16,15 @@ pub(crate) struct Args {
     shape: Shape,
     #[command(flatten)]
     timeouts: timeouts::Options,
+    /// If every controller's folder is empty, begin a new log, and give up the earlier one's jobs
+    #[arg(long)]
+    start_afresh: bool,
 }
 
 pub(crate) fn up(args: Args, context: &Context) -> Result<()> {
     let (folder, shape) = (&args.cluster.folder, &args.shape);
     let timeouts_changed = args.timeouts.save(folder)?;
-    let up = local::up(&context.program, folder, shape, Lifetime::UntilDown)?;
+    let up = local::up(&context.program, folder, shape, Lifetime::UntilDown, args.start_afresh)?;
     let (controllers, machines) = (&up.layout.controllers, &up.layout.machines);
     let workers = up.layout.workers();
     let cores: u64 = machines.iter().map(|m| u64::from(m.workers) * u64::from(m.cores)).sum();

@@ -46,6 +46,7 @@ pub(crate) fn up(
     cluster: &Path,
     shape: &Shape,
     lifetime: Lifetime,
+    starts_afresh: bool,
 ) -> Result<Up> {
     let cluster = private::create(cluster)?;
     // Without this lock, two `up` commands at once would each start the missing processes.
@@ -69,7 +70,9 @@ pub(crate) fn up(
     )?;
     layout.write(&cluster)?;
 
-    let mut startup = Startup { program, cluster, lifetime, children: Vec::new() };
+    let is_new = layout.parts(&cluster).iter().all(|part| !cluster.join(&part.name).exists());
+    let starts_afresh = starts_afresh || is_new;
+    let mut startup = Startup { program, cluster, lifetime, starts_afresh, children: Vec::new() };
     if let Err(error) = startup.until_ready(&layout, census) {
         for (_, child) in &mut startup.children {
             let _ = child.kill().and_then(|()| child.wait());
@@ -83,6 +86,8 @@ struct Startup<'a> {
     program: &'a Program,
     cluster: PathBuf,
     lifetime: Lifetime,
+    /// Whether controllers on empty folders are to begin a new log, without asking the nodes.
+    starts_afresh: bool,
     children: Vec<(String, Child)>,
 }
 
@@ -126,6 +131,7 @@ impl Startup<'_> {
         let mut command = self.program.command();
         command.arg(part.role).args(Census::marks(&self.cluster, &part.name));
         command.args(&part.options).arg("--quiet");
+        command.args((self.starts_afresh && part.role == "controller").then_some("--start-afresh"));
         // A config file's [node] and [controller] describe real machines, and not these.
         command.env("STENCIL_CONFIG", "").stdin(Stdio::null()).stdout(Stdio::null()).stderr(stderr);
         detach(&mut command, self.lifetime, &part.cpus);

@@ -27,6 +27,10 @@ pub(crate) struct Args {
     /// Never found a cluster, but wait for `stencil replace-controller`
     #[arg(long)]
     join: bool,
+    /// If every controller's folder is empty, begin a new log although the nodes know of another.
+    /// That gives up its jobs, so pass this for one start only
+    #[arg(long, conflicts_with = "join")]
+    start_afresh: bool,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
@@ -47,6 +51,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         timeouts: cluster.timeouts,
         trust_disk: args.trust_disk,
         only_joins: args.join,
+        starts_afresh: args.start_afresh,
     };
     host::runtime()?.block_on(stencil_controller::serve(config)).map_err(|error| match error {
         ServeError::Listen(_, error) => Error::bad_input(error),

@@ -37,7 +37,7 @@ impl Site {
         self.root.path().join(name)
     }
 
-    fn command(&self, words: &str) -> Command {
+    pub fn command(&self, words: &str) -> Command {
         let mut command = stencil(&format!("{words} --cluster cluster"));
         command.current_dir(self.root.path());
         command
@@ -231,7 +231,8 @@ fn a_submitted_driver_is_run_again_after_recovery_from_a_log_that_lags() {
 
     site.await_connected(3);
     eventually("the job passes all that the copy has", || iteration() > beyond_copy);
-    let output = std::fs::read_to_string(site.path("n/drivers/0/output.log")).unwrap();
+    let log = format!("n/drivers/{}/output.log", lab.ask("status")[0]["jobs"][0]["id"]);
+    let output = std::fs::read_to_string(site.path(&log)).unwrap();
     assert!(output.contains("gone back to an older log"), "{output}");
 }
 

@@ -5,6 +5,7 @@ mod exports;
 mod hostile;
 mod local;
 mod options;
+mod other_logs;
 mod outages;
 mod submit;
 mod supervision;

@@ -11,12 +11,12 @@ use openraft::storage::RaftLogStorage;
 use tokio::sync::watch;
 
 use crate::error::Fault;
-use crate::member::{Member, tail};
+use crate::member::{Member, found, tail};
 use crate::raft::machine::Raft;
 use crate::raft::messages::{Joined, Request};
 use crate::raft::types::Vote;
 use crate::rejoin::{CatchUpPoint, PeerReports, WitnessList, WitnessReplies};
-use crate::{Address, GroupId, Waiting};
+use crate::{Address, Waiting};
 
 const RETRY_MIN: Duration = Duration::from_millis(20);
 const RETRY_MAX: Duration = Duration::from_millis(250);
@@ -57,7 +57,9 @@ async fn catch_up_point_from_reports(
             }
             conclusion => conclusion,
         };
+        let rivals = member.rivals();
         let waiting = match (conclusion, peer_reports.source_of_tail()) {
+            _ if !rivals.is_empty() => Waiting::Displaced(rivals),
             (Ok(_), Some((address, report))) if !tail::copy(member, address, report).await? => {
                 Waiting::ForControllers(vec![address.clone()])
             }
@@ -151,13 +153,21 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
         let seemed_lost_before =
             std::mem::replace(&mut seemed_lost, are_blank || peer_reports.has_lost_voters());
         let mut waiting = peer_reports.missing_to_form().map(Waiting::ToForm);
-        if peer_reports.has_diverged() {
+        let (rivals, is_ordered) = (member.rivals(), peer_reports.starts_afresh());
+        if !rivals.is_empty() {
+            waiting = Some(Waiting::Displaced(rivals));
+        } else if peer_reports.has_diverged() {
             waiting = Some(Waiting::Diverged);
         } else if member.config.only_joins && waiting.is_some() {
             waiting = Some(Waiting::ToBeAdded);
+        } else if waiting == Some(Waiting::ToForm(Vec::new()))
+            && !is_ordered
+            && !member.witnesses.foundings().is_empty()
+        {
+            waiting = Some(Waiting::ForEarlierLog(member.witnesses.machines_knowing(|_| true)));
         } else if let Some(founders) = peer_reports.founders() {
-            tracing::info!(?founders, "founding the cluster");
-            if member.adopt(GroupId(rand::random())) {
+            if found::first_group(member, is_ordered).is_some_and(|it| member.adopt(it)) {
+                tracing::info!(?founders, "founding the cluster");
                 raft.initialize(founders).await?;
             }
         } else if let Some(leader) = peer_reports.leader() {
@@ -202,6 +212,9 @@ pub(crate) async fn gather_reports(member: &Member) -> Result<PeerReports, Fault
             Some((address, Err(error))) => tracing::debug!(address, %error, "no report"),
             None => break,
         }
+    }
+    for (address, report) in &peer_reports.others {
+        member.note_peer(address.clone(), report.founding());
     }
     if peer_reports.outnumbered() {
         return Err(format!(

@@ -54,7 +54,10 @@ impl Certifier {
 
     /// Whom this member waits for, if it has been unable to certify a promise for some time.
     pub fn stall(&self) -> Option<Waiting> {
-        let objectors = self.member.objectors();
+        let (rivals, objectors) = (self.member.rivals(), self.member.objectors());
+        if !rivals.is_empty() {
+            return Some(Waiting::Displaced(rivals));
+        }
         if !objectors.is_empty() {
             return self.is_followed().then_some(Waiting::Contradicted(objectors));
         }
@@ -174,7 +177,8 @@ impl Certifier {
             && self.member.objectors().is_empty();
         let is_vote = promise.last_log_id.is_none();
         self.member.is_recording_election.store(is_vote && can_record, Ordering::Relaxed);
-        if may_leave_out || needs_no_quorum {
+        // A node that took the commits of a displaced log would object to the right one.
+        if (may_leave_out || needs_no_quorum) && self.member.rivals().is_empty() {
             pool.ask(&asked, query);
         }
         let answered = async {

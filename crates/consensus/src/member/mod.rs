@@ -1,7 +1,7 @@
 //! One member's shared state, and the tasks that apply the rules of `rejoin` to `raft`.
 //!
 //! - `run`: starts the others, and follows Raft's state.
-//! - `admit`, `membership`, `recover`, `tail`: from start-up to being a voter.
+//! - `admit`, `found`, `membership`, `recover`, `tail`: from start-up to being a voter.
 //! - `network`, `server`, `certify`: Raft's messages, held back until they may count.
 //! - `selection`, `peer_liveness`: the leader's choice of witnesses.
 //! - `distance`: how far a quorum is, for a leader on a slow network to give way.
@@ -10,6 +10,7 @@
 mod admit;
 pub(crate) mod certify;
 mod distance;
+mod found;
 pub(crate) mod membership;
 mod network;
 mod peer_liveness;
@@ -20,6 +21,7 @@ pub(crate) mod server;
 mod slow_links;
 mod tail;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -34,9 +36,9 @@ use crate::raft::messages::Message;
 use crate::raft::store;
 use crate::raft::store::{Identity, LogStore, Snapshots};
 use crate::raft::types::Metrics;
-use crate::rejoin::{CatchUpPoint, History, Position, Report, WitnessLists};
+use crate::rejoin::{CatchUpPoint, Founding, History, Position, Report, WitnessLists};
 use crate::witness::{WitnessPool, WitnessQuery, WitnessRecord};
-use crate::{Config, GroupId, LogId, MemberId, Membership, Role, Status, Waiting};
+use crate::{Address, Config, GroupId, LogId, MemberId, Membership, Role, Status, Waiting};
 
 pub(crate) struct Member {
     pub config: Config,
@@ -48,6 +50,8 @@ pub(crate) struct Member {
     /// wait as long, so starting one could go on for ever.
     is_recording_election: AtomicBool,
     pub witnesses: WitnessPool,
+    /// What each other controller has last said of its group. It stays true when that one has gone.
+    peer_groups: Mutex<BTreeMap<Address, Option<Founding>>>,
     answers: slow_links::Answers,
     applied: Arc<Applied>,
     pub transfer: Mutex<LeadershipTransfer>,
@@ -73,10 +77,8 @@ impl Member {
         let stored = store.identity();
         let blank = store.raft_term() == 0 && store.last_log_id().is_none();
         // A group id with nothing to show for it is left from a founding that was cut short.
-        store.update_identity(|_| Identity {
-            id: stored.map_or_else(MemberId::random, |identity| identity.id),
-            group_id: stored.and_then(|identity| identity.group_id).filter(|_| !blank),
-        });
+        let id = stored.map_or_else(MemberId::random, |identity| identity.id);
+        store.update_identity(id, |founding| founding.filter(|_| !blank));
         Self {
             has_damaged_log: store::folder::has_damaged_log(&config.dir),
             dialer: Dialer::new(config.access.clone()),
@@ -86,6 +88,7 @@ impl Member {
             snapshots,
             leadership: Arc::new(leadership),
             is_recording_election: AtomicBool::new(false),
+            peer_groups: Mutex::default(),
             answers: Default::default(),
             applied: Arc::default(),
             transfer: Mutex::default(),
@@ -148,16 +151,31 @@ impl Member {
         self.identity().group_id
     }
 
-    /// Takes on `group_id` if this member is blank. Returns whether it has that group id now.
-    pub fn adopt(&self, group_id: GroupId) -> bool {
-        let mut identity = self.identity();
-        if identity.group_id.is_none() {
-            identity = self.store.update_identity(|latest| {
-                let latest = latest.unwrap_or(identity);
-                Identity { group_id: latest.group_id.or(Some(group_id)), ..latest }
-            });
+    pub fn founding(&self) -> Option<Founding> {
+        self.store.founding()
+    }
+
+    /// Joins this group if this member is blank. Returns whether it is in that group now.
+    pub fn adopt(&self, founding: Founding) -> bool {
+        if self.group_id().is_none() {
+            self.store.update_identity(self.id(), |latest| latest.or(Some(founding)));
         }
-        identity.group_id == Some(group_id)
+        self.group_id() == Some(founding.group_id)
+    }
+
+    /// Remembers to which group, if any, the controller at `address` has said that it belongs.
+    fn note_peer(&self, address: Address, founding: Option<Founding>) {
+        self.peer_groups.lock().insert(address, founding);
+    }
+
+    /// The controllers, and the machines of the nodes, that know of a log which this one must not
+    /// replace. While there are any, this member does not lead.
+    pub fn rivals(&self) -> Vec<String> {
+        let Some(ours) = self.founding() else { return Vec::new() };
+        let peers = self.peer_groups.lock();
+        let better = peers.iter().filter(|(_, it)| it.is_some_and(|it| it.outranks(ours)));
+        let machines = self.witnesses.machines_knowing(|it| it.excludes(ours));
+        better.map(|(address, _)| address.clone()).chain(machines).collect()
     }
 
     pub fn last_log_id(&self) -> Option<LogId> {
@@ -175,7 +193,7 @@ impl Member {
     pub fn witness_lists(&self) -> WitnessLists {
         let logged = self.store.witness_lists().unwrap_or_default();
         let compacted = self.snapshots.witness_lists();
-        if logged.log_id > compacted.log_id { logged } else { compacted }
+        (if logged.log_id > compacted.log_id { logged } else { compacted }).with_ids_on_machines()
     }
 
     /// The history of this member's whole log.
@@ -200,10 +218,12 @@ impl Member {
     }
 
     /// The machines whose nodes have witnessed a commit that this log lacks. That is usual on a
-    /// follower. If a quorum follows this member, it means that their disks were old.
+    /// follower. If a quorum follows this member, it means that their disks were old. The
+    /// [rivals](Self::rivals) object too.
     pub fn objectors(&self) -> Vec<String> {
         let (witnessed, history) = (self.witnesses.committed(self.group_id()), self.history());
-        witnessed.into_iter().filter(|(_, it)| history.lacks(*it)).map(|(name, _)| name).collect()
+        let ahead = witnessed.into_iter().filter(|(_, it)| history.lacks(*it));
+        ahead.map(|(name, _)| name).chain(self.rivals()).collect()
     }
 
     /// Tells a witness of `mark`, and that the entry `committed` is. `None` while this member is blank.
@@ -218,7 +238,7 @@ impl Member {
         let record =
             WitnessRecord { mark, committed: committed.and_then(|it| history.position(it)) };
         Some(WitnessQuery {
-            group_id: self.group_id()?,
+            founding: self.founding()?,
             record,
             history,
             controllers,
@@ -277,11 +297,13 @@ impl Member {
     }
 
     pub async fn report(&self) -> std::io::Result<Report> {
-        let Identity { id, group_id } = self.identity();
+        let (id, founding) = (self.id(), self.founding());
         let (history, committed) = self.history_and_committed();
         let report = Report {
             id,
-            group_id,
+            group_id: founding.map(|it| it.group_id),
+            standing: founding.map(|it| it.standing).unwrap_or_default(),
+            starts_afresh: self.config.starts_afresh,
             raft_term: self.store.raft_term(),
             last_log_id: self.last_log_id(),
             membership: self.membership(),
@@ -313,7 +335,9 @@ impl Member {
         let sighting = self.current_sighting();
         let stall = stall.filter(|_| !matches!(sighting, Sighting::Other(Some(_))));
         let (role, leader) = match sighting {
-            _ if waiting == Some(Waiting::Diverged) => (Role::Joining, None),
+            _ if matches!(waiting, Some(Waiting::Diverged | Waiting::Displaced(_))) => {
+                (Role::Joining, None)
+            }
             _ if self.leadership.leading().is_some() => {
                 (Role::Leader, Some(self.config.address.clone()))
             }

@@ -118,10 +118,9 @@ impl Channel {
         {
             return Err(unreachable("this leader gives way"));
         }
-        let group_id = self.member.group_id();
-        let group_id = group_id.ok_or_else(|| unreachable("no cluster yet"))?;
+        let founding = self.member.founding().ok_or_else(|| unreachable("no cluster yet"))?;
         let history = self.member.history();
-        Ok(Request::Raft { to: self.id, group_id, history, message: Box::new(message) })
+        Ok(Request::Raft { to: self.id, founding, history, message: Box::new(message) })
     }
 
     /// Takes the reply out of its envelope.
@@ -130,6 +129,11 @@ impl Channel {
             Answer::Reply { run, complaint, reply } => {
                 self.member.transfer.lock().on_complaint(self.id, complaint);
                 Ok((run, reply))
+            }
+            Answer::OtherGroup(theirs) => {
+                let seat = self.member.membership().get_node(&self.id).cloned();
+                self.member.note_peer(seat.unwrap_or_default().addr, Some(theirs));
+                Err(unreachable("a member of another group has that address now"))
             }
             Answer::OtherIdentity => {
                 self.certifier.on_wiped(self.id);

@@ -1,7 +1,7 @@
 //! Founds a cluster anew from one member's log, after most logs have been lost for good.
 //!
 //! [`recover`] only leaves a note in the folder. The member acts on it when it next starts, once
-//! every other listed controller is blank, so no part of the old cluster can be running beside it.
+//! every other listed controller is blank, and gives the log a group that outranks the old one.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -16,10 +16,10 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use crate::error::Fault;
 use crate::member::Member;
 use crate::member::admit::{back_off, gather_reports};
+use crate::member::found::ordered_group;
 use crate::raft::store;
-use crate::raft::store::Identity;
 use crate::raft::types::{Entry, Record, Vote};
-use crate::{Address, GroupId, LogId, MemberId, OpenError, Seat, Waiting};
+use crate::{Address, LogId, MemberId, OpenError, Seat, Waiting};
 
 /// The note's file, which holds the owner's command.
 const NOTE: &str = "recover";
@@ -50,7 +50,9 @@ pub(crate) async fn carry_out(member: &Member) -> Result<bool, Fault> {
     let began = Instant::now();
     let founders = loop {
         match gather_reports(member).await?.recovering() {
-            Ok(founders) => break founders,
+            // The new group must outrank those that running nodes know, whatever this clock says.
+            Ok(founders) if member.witnesses.has_heard_all() => break founders,
+            Ok(_) => member.set_waiting(Some(Waiting::ToForm(Vec::new()))),
             Err(missing) => member.set_waiting(Some(Waiting::ToRecover(missing))),
         }
         back_off(began).await;
@@ -69,8 +71,8 @@ async fn rewrite(
 ) -> Result<(), Fault> {
     let (mut store, id) = (member.store.clone(), member.id());
     // The new group id shuts out the old cluster's disks, and voids what the witnesses have recorded.
-    let group_id = member.group_id().unwrap_or(GroupId(rand::random())).successor();
-    store.update_identity(|_| Identity { id, group_id: Some(group_id) });
+    let founding = ordered_group(member);
+    store.update_identity(id, |_| Some(founding));
     let raft_term = store.raft_term() + 1;
     store.save_vote(&Vote::new(raft_term, id)).await?;
     let payloads = [

@@ -26,6 +26,11 @@ pub(super) async fn keep_listed(member: &Member, peer_liveness: &PeerLiveness) -
             pinged.extend(selection.review(member, peer_liveness).await);
             committed = member.store.committed();
         }
+        // Every node learns which log is the cluster's. One that has returned with a list of
+        // controllers from before a recovery may reach only a follower.
+        let founding =
+            member.founding().filter(|it| committed.is_some() || it.standing.is_ordered());
+        pinged.extend(founding.into_iter().flat_map(|it| member.witnesses.unaware_of(it)));
         let mark = committed.map(CatchUpPoint::at_commit).unwrap_or_default();
         if let Some(query) = member.witness_query(mark, committed) {
             member.witnesses.ask(&pinged, query);
@@ -48,7 +53,8 @@ impl Selection {
     /// Proposes the next step of a change, if one is due. Returns the candidates to ping.
     async fn review(&mut self, member: &Member, peer_liveness: &PeerLiveness) -> Vec<WitnessId> {
         // A leader has applied every entry of earlier terms, so only its own proposal can be newer.
-        let WitnessLists { current, next, .. } = member.applied.witnesses.lock().clone();
+        let WitnessLists { current, next, .. } =
+            member.applied.witnesses.lock().clone().with_ids_on_machines();
         if self.proposed.as_ref().is_some_and(|(c, n)| (c, n) != (&current, &next)) {
             return Vec::new();
         }

@@ -45,13 +45,17 @@ pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result
                 }
                 connection.send(&tail::read(member, first, last).await?).await?;
             }
-            Request::Raft { to, group_id, history, message } => {
+            Request::Raft { to, founding, history, message } => {
+                if let Some(ours) = member.founding().filter(|ours| ours.outranks(founding)) {
+                    connection.send(&Answer::<()>::OtherGroup(ours)).await?;
+                    return Err("the message is from a log that has been given up".into());
+                }
                 if to != member.id() {
                     connection.send(&Answer::<()>::OtherIdentity).await?;
                     return Err("the message is for an earlier holder of this address".into());
                 }
                 let raft = member.raft().ok_or("not admitted yet")?;
-                if !member.adopt(group_id) {
+                if !member.adopt(founding) {
                     return Err("the message is from a cluster with another history".into());
                 }
                 if member.has_diverged_from(&message, &history) {

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::raft::leadership_transfer::Complaint;
 use crate::raft::types::{SnapshotMeta, Types, Vote};
-use crate::rejoin::{History, Position, WitnessLists};
-use crate::{Address, GroupId, LogId, MemberId, RunId, Term};
+use crate::rejoin::{Founding, History, Position, WitnessLists};
+use crate::{Address, LogId, MemberId, RunId, Term};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -23,7 +23,7 @@ pub(crate) enum Request {
     Entries { of: MemberId, first: u64, last: LogId },
     /// For one identity only: its successor at the same address must not answer for it.
     /// Answered with an [`Answer`]. `history` is that of the sender's whole log.
-    Raft { to: MemberId, group_id: GroupId, history: History, message: Box<Message> },
+    Raft { to: MemberId, founding: Founding, history: History, message: Box<Message> },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,6 +73,8 @@ pub(crate) enum Answer<R> {
     },
     /// The message is for an earlier holder of this address.
     OtherIdentity,
+    /// The holder of this address belongs to this other group.
+    OtherGroup(Founding),
 }
 
 #[derive(Serialize, Deserialize)]

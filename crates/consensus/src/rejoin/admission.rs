@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::rejoin::{CatchUpPoint, History, Position, WitnessLists, WitnessReplies};
+use crate::rejoin::{
+    CatchUpPoint, Founding, History, Position, Standing, WitnessLists, WitnessReplies,
+};
 use crate::{Address, GroupId, LogId, MemberId, Membership, Seat, Waiting};
 
 /// A member's account of itself. All of it was durable when sent.
@@ -18,6 +20,9 @@ pub struct Report {
     pub id: MemberId,
     /// `None` means blank.
     pub group_id: Option<GroupId>,
+    pub standing: Standing,
+    /// Its operator has said that a new log is meant, if all members are blank.
+    pub starts_afresh: bool,
     pub raft_term: u64,
     pub last_log_id: Option<LogId>,
     pub membership: Membership,
@@ -34,6 +39,11 @@ pub struct Report {
 }
 
 impl Report {
+    /// `None` means blank.
+    pub fn founding(&self) -> Option<Founding> {
+        Some(Founding { group_id: self.group_id?, standing: self.standing })
+    }
+
     fn is_voter(&self) -> bool {
         self.membership.voter_ids().any(|id| id == self.id)
     }
@@ -190,11 +200,13 @@ impl PeerReports {
     /// If they have no leader, the witnesses may know that it was.
     pub fn outnumbered(&self) -> bool {
         let group_ids = || self.others.values().filter_map(|report| report.group_id);
-        let Some(ours) = self.own.group_id else { return false };
+        let Some(ours) = self.own.founding() else { return false };
         let leaders = self.others.values().filter(|report| report.leading);
-        leaders.filter_map(|report| report.group_id).any(|theirs| {
-            let count = group_ids().filter(|group_id| *group_id == theirs).count();
-            theirs != ours && !ours.succeeds(theirs) && 2 * count > self.own.listed.len()
+        leaders.filter_map(Report::founding).any(|theirs| {
+            let count = group_ids().filter(|group_id| *group_id == theirs.group_id).count();
+            theirs.group_id != ours.group_id
+                && !ours.outranks(theirs)
+                && 2 * count > self.own.listed.len()
         })
     }
 
@@ -213,6 +225,11 @@ impl PeerReports {
     pub fn founders(&self) -> Option<BTreeMap<MemberId, Seat>> {
         let founder = self.own.listed.first() == Some(&self.address);
         (founder && self.missing_to_form()?.is_empty()).then(|| self.listed_members())
+    }
+
+    /// Whether the operator has told any of the members to start afresh.
+    pub fn starts_afresh(&self) -> bool {
+        self.kin().any(|report| report.starts_afresh)
     }
 
     /// The voters of a cluster founded anew from this member's log, or else the listed controllers

@@ -8,12 +8,14 @@
 
 mod admission;
 mod catch_up;
+mod founding;
 mod history;
 mod tally;
 mod witness_list;
 
 pub use admission::{PeerReports, Report};
 pub use catch_up::CatchUpPoint;
+pub use founding::{Founding, Standing};
 pub use history::{History, Position};
 pub use tally::{Certificate, Promise, Tally, VoterSet};
 pub use witness_list::{WitnessList, WitnessLists, WitnessReplies};

@@ -149,6 +149,15 @@ pub struct WitnessLists {
 }
 
 impl WitnessLists {
+    /// The same with the ids that nodes give. Entries from before format 4 name the files alone.
+    pub(crate) fn with_ids_on_machines(mut self) -> Self {
+        for list in [&mut self.current].into_iter().chain(&mut self.next) {
+            let machines = std::mem::take(&mut list.machines).into_iter();
+            list.machines = machines.map(|(id, machine)| (id.on(&machine), machine)).collect();
+        }
+        self
+    }
+
     fn lists(&self) -> impl Iterator<Item = &WitnessList> {
         [&self.current].into_iter().chain(&self.next)
     }

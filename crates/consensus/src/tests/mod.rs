@@ -6,6 +6,7 @@ mod cluster;
 mod disks;
 mod node;
 mod old_majorities;
+mod other_logs;
 mod owner;
 mod replication;
 mod slow_links;

@@ -197,7 +197,7 @@ async fn the_logs_that_a_recovery_gave_up_do_not_lead_again() {
     restore(&mut cluster, &[1, 2], &given_up).await;
     (1..3).for_each(|i| cluster.slots[i].config.timing.failure = Duration::from_secs(60));
     cluster.start_all().await;
-    let objects = |it: &_| matches!(it, Waiting::Contradicted(_) | Waiting::ForLostEntries(_));
+    let objects = |it: &_| matches!(it, Waiting::Displaced(_));
     wait_for_reason(&cluster, &[1, 2], objects).await;
     cluster.assert_no_leader_among(&[1, 2]).await;
     assert_eq!(cluster.slots[0].owner.lock().failure, None);
@@ -243,7 +243,7 @@ async fn a_second_recovery_from_the_same_cluster_gives_up_the_first() {
     restore(&mut cluster, &[1, 2], &logs[1]).await;
     (1..3).for_each(|i| cluster.slots[i].config.timing.failure = Duration::from_secs(60));
     cluster.start_all().await;
-    let objects = |it: &_| matches!(it, Waiting::Contradicted(_) | Waiting::ForLostEntries(_));
+    let objects = |it: &_| matches!(it, Waiting::Displaced(_));
     wait_for_reason(&cluster, &[1, 2], objects).await;
     cluster.assert_no_leader_among(&[1, 2]).await;
     assert_eq!(cluster.slots[0].owner.lock().failure, None);
@@ -297,7 +297,7 @@ async fn the_votes_of_a_first_recoverys_logs_do_not_turn_a_witness_against_the_s
     let history = std::mem::take(&mut *cluster.history.lock());
     restore(&mut cluster, &[0, 1, 2], &logs[1]).await;
     cluster.start_all().await;
-    let objects = |it: &_| matches!(it, Waiting::Contradicted(_) | Waiting::ForLostEntries(_));
+    let objects = |it: &_| matches!(it, Waiting::Displaced(_));
     wait_for_reason(&cluster, &[0, 1, 2], objects).await;
     cluster.assert_no_leader_among(&[0, 1, 2]).await;
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::rejoin::{CatchUpPoint, History, Position};
+use crate::rejoin::{CatchUpPoint, Founding, History, Position};
 use crate::{Address, GroupId, WitnessId};
 
 /// A node's first message to a controller. It is sent together with its machine's failure domain.
@@ -12,6 +12,8 @@ pub(crate) struct WitnessHello {
     pub machine: String,
     /// The committed entry of each of its records. A node that is not listed may never be asked.
     pub committed: Vec<(GroupId, Position)>,
+    /// The group that it takes to be the cluster's.
+    pub present: Option<Founding>,
 }
 
 /// What a witness remembers of one cluster.
@@ -31,11 +33,11 @@ impl WitnessRecord {
     }
 }
 
-/// A controller's only request. The witness raises its durable record for `group_id` to `record`, and
-/// answers with the result. One that raises nothing makes it a read, or a ping.
+/// A controller's only request. The witness raises its durable record for that group to `record`,
+/// and answers with the result and its present group. One that raises nothing makes it a read, or a ping.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct WitnessQuery {
-    pub group_id: GroupId,
+    pub founding: Founding,
     pub record: WitnessRecord,
     /// That of the controller's log. The witness raises nothing if this lacks its committed entry.
     pub history: History,

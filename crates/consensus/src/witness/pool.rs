@@ -1,6 +1,6 @@
 //! A controller's connections to the nodes that are, or could become, witnesses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,7 +11,8 @@ use tokio::time::timeout;
 
 use crate::error::Fault;
 use crate::raft::link::DISK_TIMEOUT;
-use crate::rejoin::{Position, WitnessList, WitnessReplies};
+use crate::rejoin::{Founding, Position, WitnessList, WitnessReplies};
+use crate::witness::service::REDIAL_MAX;
 use crate::witness::{WitnessHello, WitnessQuery, WitnessRecord};
 use crate::{GroupId, WitnessId};
 
@@ -34,6 +35,8 @@ struct Connected {
     committed: BTreeMap<(GroupId, String), Position>,
     /// What each node has said of its machine. It stays true when the node has gone.
     domains: BTreeMap<WitnessId, FailureDomain>,
+    /// The groups that nodes take to be the cluster's, with their machines. It stays true when they have gone.
+    present: Vec<(Founding, BTreeSet<String>)>,
     /// The latest query. Marks only rise, so it can stand in for any earlier one.
     query: Option<WitnessQuery>,
     /// The number of that query.
@@ -55,6 +58,21 @@ struct Answer {
 }
 
 impl Connected {
+    fn knows(&self, machine: &str, founding: Founding) -> bool {
+        self.present.iter().any(|(it, machines)| *it == founding && machines.contains(machine))
+    }
+
+    fn set_present(&mut self, machine: &str, present: Option<Founding>) {
+        if present.is_some_and(|it| self.knows(machine, it)) {
+            return;
+        }
+        self.present.retain_mut(|(_, machines)| !(machines.remove(machine) && machines.is_empty()));
+        match self.present.iter_mut().find(|(it, _)| Some(*it) == present) {
+            Some((_, machines)) => drop(machines.insert(machine.into())),
+            None => self.present.extend(present.map(|it| (it, [machine.into()].into()))),
+        }
+    }
+
     fn witness_replies(&self, ids: &[WitnessId], round: u64) -> WitnessReplies {
         let answers = ids.iter().filter_map(|id| Some((*id, self.nodes.get(id)?.answer?)));
         answers.filter(|(_, it)| it.round >= round).map(|(id, it)| (id, it.record.mark)).collect()
@@ -68,12 +86,13 @@ impl WitnessPool {
 
     /// Serves one node's connection until it fails, or the node makes another.
     pub async fn serve(&self, mut connection: Connection) -> Result<(), Fault> {
-        let (WitnessHello { id, machine, committed }, domain) =
+        let (WitnessHello { id, machine, committed, present }, domain) =
             timeout(DISK_TIMEOUT, connection.recv()).await??;
         self.state.send_modify(|state| {
             let named = committed.into_iter().map(|(of, it)| ((of, machine.clone()), it));
             state.committed.extend(named);
             state.domains.insert(id, domain);
+            state.set_present(&machine, present);
         });
         let asked = Arc::new(Notify::new());
         self.state.send_modify(|state| {
@@ -112,14 +131,16 @@ impl WitnessPool {
                 false
             });
             timeout(DISK_TIMEOUT, connection.send(&query)).await??;
-            let record: WitnessRecord = timeout(DISK_TIMEOUT, connection.recv()).await??;
+            let (record, present): (WitnessRecord, _) =
+                timeout(DISK_TIMEOUT, connection.recv()).await??;
             self.state.send_modify(|state| {
                 let Some(node) = state.nodes.get_mut(&id) else { return };
                 node.answer = Some(Answer { round, record, at: Instant::now() });
                 if asked_at.elapsed() < self.patience {
                     state.silent_since.remove(&id);
                 }
-                let key = (query.group_id, node.machine.clone());
+                let key = (query.founding.group_id, node.machine.clone());
+                state.set_present(&key.1, present);
                 state.committed.extend(record.committed.map(|it| (key, it)));
             });
         }
@@ -183,6 +204,31 @@ impl WitnessPool {
         let is_ours = |of: GroupId| group_id.is_some_and(|ours| of == ours || of.succeeds(ours));
         let ours = state.committed.iter().filter(|((of, _), _)| is_ours(*of));
         ours.map(|((_, machine), it)| (machine.clone(), *it)).collect()
+    }
+
+    /// Whether every node that runs has had the time to connect.
+    pub fn has_heard_all(&self) -> bool {
+        self.made_at.elapsed() >= REDIAL_MAX * 3 / 2
+    }
+
+    /// The groups that any node has taken to be the cluster's.
+    pub fn foundings(&self) -> Vec<Founding> {
+        self.state.borrow().present.iter().map(|(founding, _)| *founding).collect()
+    }
+
+    /// The machines whose nodes take such a group to be the cluster's.
+    pub fn machines_knowing(&self, is_such: impl Fn(Founding) -> bool) -> Vec<String> {
+        let state = self.state.borrow();
+        let groups = state.present.iter().filter(|(founding, _)| is_such(*founding));
+        groups.flat_map(|(_, machines)| machines).cloned().collect()
+    }
+
+    /// The connected nodes that do not take this group to be the cluster's, and would if they were told.
+    pub fn unaware_of(&self, ours: Founding) -> Vec<WitnessId> {
+        let state = self.state.borrow();
+        let firm = || state.present.iter().filter(|(it, _)| *it == ours || it.excludes(ours));
+        let is_firm = |node: &Node| firm().any(|(_, machines)| machines.contains(&node.machine));
+        state.nodes.iter().filter(|(_, node)| !is_firm(node)).map(|(id, _)| *id).collect()
     }
 
     pub fn is_connected(&self, id: WitnessId) -> bool {

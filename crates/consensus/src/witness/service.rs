@@ -19,13 +19,13 @@ use tokio::time::{sleep, timeout};
 
 use crate::error::Fault;
 use crate::raft::store::SmallFile;
-use crate::rejoin::{History, Position};
+use crate::rejoin::{Founding, History, Position, Standing};
 use crate::witness::{WitnessHello, WitnessQuery, WitnessRecord};
 use crate::{Address, GroupId, WitnessId};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const REDIAL_MIN: Duration = Duration::from_millis(20);
-const REDIAL_MAX: Duration = Duration::from_secs(1);
+pub(super) const REDIAL_MAX: Duration = Duration::from_secs(1);
 /// After its disk has failed, a node is no witness for this long.
 const REST_AFTER_DISK_FAULT: Duration = Duration::from_secs(10);
 /// A cluster changes its group id only when it is founded anew.
@@ -48,8 +48,8 @@ pub struct WitnessConfig {
 
 /// Offers this node as a witness to every controller, until the future is dropped.
 ///
-/// It writes to its disk only if the leader has chosen it as one of a few witnesses, and then for
-/// every commit. Commits wait for that, so one thread of its own receives, syncs and answers.
+/// It writes to its disk when it learns of a new log, and for every commit if the leader has chosen it
+/// as one of a few witnesses. Commits wait for that, so one thread of its own receives, syncs and answers.
 pub async fn serve_witness(config: WitnessConfig) -> Infallible {
     let (_running, dropped) = oneshot::channel::<()>();
     let start = |runtime: Runtime| {
@@ -75,7 +75,7 @@ async fn serve(config: WitnessConfig) -> Infallible {
 async fn serve_until_disk_fault(config: &WitnessConfig) -> Result<Infallible, Fault> {
     let records = Records::open(&config.file)?;
     let (learnt, mut addresses) = mpsc::unbounded_channel();
-    let (id, records) = (records.stored.id, Mutex::new(records));
+    let (id, records) = (records.stored.id.on(&config.machine), Mutex::new(records));
     let witness = Arc::new(Witness { config: config.clone(), id, records, learnt });
     config.controllers.iter().for_each(|address| witness.learn(address.clone()));
     let (mut dialled, mut sessions) = (BTreeSet::new(), JoinSet::new());
@@ -122,18 +122,21 @@ impl Witness {
         let WitnessConfig { access, machine, domain, .. } = &self.config;
         let mut connection =
             connect_within(address, access, Service::Witness, DIAL_TIMEOUT).await?;
-        let committed = self.records.lock().committed();
-        let hello = WitnessHello { id: self.id, machine: machine.clone(), committed };
+        let hello = {
+            let (records, machine) = (self.records.lock(), machine.clone());
+            let (committed, present) = (records.committed(), records.present);
+            WitnessHello { id: self.id, machine, committed, present }
+        };
         connection.send(&(hello, domain)).await?;
         // A node that has not been chosen hears nothing at all.
         let mut query: WitnessQuery = connection.recv().await?;
         *delay = REDIAL_MIN;
         loop {
-            let WitnessQuery { group_id, record, history, controllers, silence_max_ms } = query;
+            let WitnessQuery { founding, record, history, controllers, silence_max_ms } = query;
             controllers.into_iter().for_each(|address| self.learn(address));
-            let raised = self.records.lock().raise(group_id, record, &history);
+            let raised = self.records.lock().answer(founding, record, &history);
             match raised {
-                Ok(record) => connection.send(&record).await?,
+                Ok(answer) => connection.send(&answer).await?,
                 Err(disk_fault) => return Ok(disk_fault),
             }
             query = timeout(Duration::from_millis(silence_max_ms), connection.recv()).await??;
@@ -152,6 +155,8 @@ struct Records {
     file: SmallFile,
     /// Always durable.
     stored: WitnessFile,
+    /// The group that is the cluster's. It follows `stored` in the file, where earlier formats have zeros.
+    present: Option<Founding>,
 }
 
 impl Records {
@@ -160,10 +165,13 @@ impl Records {
         fs::create_dir_all(path.parent().unwrap_or(path))?;
         let (mut file, found) = SmallFile::open(path)?;
         let new = || WitnessFile { id: WitnessId(rand::random()), marks: Vec::new() };
-        let stored = found.unwrap_or_else(new);
+        let (stored, present): (_, Option<Founding>) = found.unwrap_or_else(|| (new(), None));
+        let last = stored.marks.iter().rfind(|(_, record)| record.committed.is_some());
+        let present = present
+            .or(last.map(|&(group_id, _)| Founding { group_id, standing: Standing::Unrecorded }));
         // What was read may be a write that the last run never synced.
-        file.write(&stored)?;
-        Ok(Self { file, stored })
+        file.write(&(&stored, present))?;
+        Ok(Self { file, stored, present })
     }
 
     fn committed(&self) -> Vec<(GroupId, Position)> {
@@ -171,8 +179,8 @@ impl Records {
         self.stored.marks.iter().filter_map(|&(of, it)| Some((of, committed(of, it)?))).collect()
     }
 
-    /// The record of the last recovery that has given up this group's logs: one that began from them,
-    /// or from any others since they were last recorded here.
+    /// The record of the last recovery before format 4 that has given up this group's logs: one that
+    /// began from them, or from any others since they were last recorded here.
     fn successor(&self, group_id: GroupId) -> Option<WitnessRecord> {
         let marks = &self.stored.marks;
         let later = marks.iter().skip_while(|(of, _)| *of != group_id).skip(1);
@@ -183,22 +191,29 @@ impl Records {
         last.map(|(_, record)| *record)
     }
 
-    fn raise(
+    /// Raises the group's record, unless it objects to that log. Returns it, and the present group.
+    fn answer(
         &mut self,
-        group_id: GroupId,
+        founding: Founding,
         record: WitnessRecord,
         history: &History,
-    ) -> io::Result<WitnessRecord> {
+    ) -> io::Result<(WitnessRecord, Option<Founding>)> {
+        let group_id = founding.group_id;
         // Logs that a recovery has given up lack what has been committed since, like any old copies.
         let successor = self.successor(group_id);
         let known = self.stored.marks.iter().find(|(of, _)| *of == group_id);
         let known = successor.or(known.map(|(_, record)| *record)).unwrap_or_default();
         // Even its mark would do harm: the right log would seem old when it is put back.
-        if successor.is_some() || known.committed.is_some_and(|it| history.lacks(it)) {
-            return Ok(known);
+        if successor.is_some()
+            || self.present.is_some_and(|it| it.excludes(founding))
+            || known.committed.is_some_and(|it| history.lacks(it))
+        {
+            return Ok((known, self.present));
         }
         let raised = known.merge(record);
-        if raised != known {
+        let is_established = raised.committed.is_some() || founding.standing.is_ordered();
+        let present = is_established.then_some(founding).or(self.present);
+        if (raised, present) != (known, self.present) {
             let mut new = self.stored.clone();
             match new.marks.iter_mut().find(|(of, _)| *of == group_id) {
                 // Logs that were given up can still hold elections, and must not seem newer for that.
@@ -209,9 +224,9 @@ impl Records {
                     new.marks.push((group_id, raised));
                 }
             }
-            self.file.write(&new)?;
-            self.stored = new;
+            self.file.write(&(&new, present))?;
+            (self.stored, self.present) = (new, present);
         }
-        Ok(raised)
+        Ok((raised, present))
     }
 }

@@ -54,6 +54,8 @@ pub struct Config {
     pub trust_disk: bool,
     /// Whether it is to replace a controller, and so must not found a cluster.
     pub only_joins: bool,
+    /// The operator's word that a new log is meant, if every controller's folder is empty.
+    pub starts_afresh: bool,
 }
 
 /// Why a controller stopped.
@@ -104,6 +106,7 @@ pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), Serv
         timeouts,
         trust_disk,
         only_joins,
+        starts_afresh,
         ..
     } = config;
     let process = Process {
@@ -117,7 +120,7 @@ pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), Serv
     let thread = LogThread::start()?;
     let mut config =
         stencil_consensus::Config::new(dir.join(LOG_FOLDER), advertise, controllers, access);
-    config.only_joins = only_joins;
+    (config.only_joins, config.starts_afresh) = (only_joins, starts_afresh);
     config.timing.lease = Duration::from_millis(timeouts.leader_lease_ms());
     config.timing.failure = Duration::from_millis(timeouts.failure_ms());
     config.machine = machine.0;

@@ -162,6 +162,7 @@ impl Turns {
                 tracing::info!(term, "this controller leads");
                 self.cut_off.on_following(None);
                 controller.on_leading(Term(term), Incarnation(rand::random()));
+                controller.take_over();
             }
             Update::Following { leader } => {
                 tracing::info!(?leader, "this controller follows");

@@ -50,6 +50,8 @@ pub enum Op {
     Part { size: usize, offset: usize, bytes: Bytes },
     /// These are the machines whose nodes have been told to stop. They count as drained.
     Leaving(BTreeSet<MachineName>),
+    /// A leader's first command. The ids of the jobs that follow begin at random.
+    TakeOver,
 }
 
 /// Why a machine gets no work, and until when. It also ends if a job cannot do without the machine.

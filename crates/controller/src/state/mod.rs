@@ -5,12 +5,14 @@
 mod command;
 mod invariants;
 mod job;
+mod job_ids;
 mod keys;
 mod parts;
 mod requests;
 mod shelf;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,6 +22,7 @@ pub use command::{
 };
 pub(crate) use command::{Applying, Effect};
 pub(crate) use job::{Batch, HISTORY_BYTES_MAX, Job, Phase};
+use job_ids::JOB_ID_JUMP_BITS;
 pub(crate) use keys::Answer;
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Owner;
@@ -46,6 +49,9 @@ pub struct State {
     pub(crate) shelf: VecDeque<Job>,
     /// The parts so far of a large op.
     parts: Vec<Bytes>,
+    /// The ids below `next_job` that no job of this log has had, in order. Another log's may have.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    skipped_jobs: Vec<Range<JobId>>,
 }
 
 /// Why a machine gets no work.
@@ -69,6 +75,7 @@ impl State {
             Op::Lead(term) => {
                 self.live.values_mut().for_each(|j| j.note(EventKind::LeaderChanged { term }, cx));
             }
+            Op::TakeOver => self.redraw_job_ids(incarnation.jump(JOB_ID_JUMP_BITS)),
             Op::Recovered => self.recover(cx),
             Op::Ask(key, digest, ask) => self.ask(key, digest, *ask, cx),
             Op::Quarantine(machine, quarantine) => {
@@ -155,7 +162,7 @@ impl State {
     pub(crate) fn owner(&self, id: JobId) -> Owner<'_> {
         match self.manifest(id) {
             Some(manifest) => Owner::Live(manifest),
-            None if id < self.next_job => Owner::Ended,
+            None if self.has_given(id) => Owner::Ended,
             None => Owner::Unknown,
         }
     }
@@ -192,7 +199,7 @@ impl State {
     /// it would give out again. So every running job rolls back, and every counter jumps: by a fixed
     /// amount, to pass the lost history, and by a random one, in case this log was recovered before.
     fn recover(&mut self, cx: &mut Applying) {
-        self.next_job.0 += (1 << 32) + cx.incarnation.jump(32);
+        self.skip_job_ids((1 << 32) + cx.incarnation.jump(32));
         self.shelf.iter_mut().for_each(|job| job.recover(cx));
         for id in self.live.keys().copied().collect::<Vec<_>>() {
             self.change_job(id, cx, Job::recover);

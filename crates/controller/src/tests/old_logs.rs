@@ -190,3 +190,39 @@ fn recovered_kernels_that_read_files_wait_until_a_new_driver_has_caught_up() {
     world.run(1000);
     assert_eq!(world.job("job").iteration.0, 6);
 }
+
+#[test]
+fn a_log_calls_a_job_ended_only_if_it_gave_out_its_id() {
+    let (mut world, mut ids) = (World::new(3), Vec::new());
+    for name in ["first", "second"] {
+        for _ in 0..20 {
+            world.fail_over();
+            world.controller.take_over();
+            world.run(100);
+        }
+        Driver::open(&mut world, spec(name), 6);
+        world.order(|key| Request::Cancel(key, name.into())).unwrap();
+        ids.push(world.job(name).id.0);
+    }
+    assert!(1 << 20 < ids[0] && ids[0] + (1 << 20) < ids[1] && ids[1] < 1 << 38, "{ids:?}");
+    let mut state = world.controller.snapshot();
+    recover(&mut state, 7);
+    let has_ended = |id| matches!(state.owner(JobId(id)), stencil_checkpoint::Owner::Ended);
+    for id in ids {
+        assert_eq!([id - 1, id, id + 1].map(has_ended), [false, true, false]);
+    }
+}
+
+#[test]
+fn two_continuations_of_one_log_give_different_assignments_for_the_same_attempt() {
+    let (mut world, _driver) = running(3, |spec| spec.checkpoint_every_ms = Some(1 << 30));
+    let backup = world.controller.snapshot();
+    let [lost, present] = [(); 2].map(|()| {
+        world.restore(&backup);
+        world.kill_worker(0, Vec::new());
+        world.run(10_000);
+        world.controller.snapshot().named("job").unwrap().assignment(stencil_protocol::RankId(1))
+    });
+    assert_eq!((lost.attempt.0, present.attempt.0), (1, 1));
+    assert_ne!(lost, present);
+}

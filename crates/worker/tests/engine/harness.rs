@@ -141,7 +141,7 @@ impl Harness {
     }
 
     pub fn assignment(&self, worker: usize) -> Assignment {
-        Assignment { job: JobId(1), attempt: self.attempt, rank: RankId(worker as u32) }
+        Assignment { job: JobId(1), attempt: self.attempt, rank: RankId(worker as u32), origin: 0 }
     }
 
     pub fn iterations(count: u64) -> Vec<Order> {

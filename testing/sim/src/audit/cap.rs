@@ -79,7 +79,7 @@ impl Work {
 impl World {
     /// Call it after each entry of the log.
     pub(super) fn audit_cap(&mut self, id: JobId) {
-        let work = &mut self.audit.jobs[id.index()].work;
+        let work = &mut self.audit.jobs[id].work;
         let (end, is_new) = (work.committed, std::mem::take(&mut work.is_commit_new));
         if is_new && let Some((cap_ms, unsaved_ms)) = self.excess(id, end) {
             self.complain(format!("job {id} passed its cap of {cap_ms} ms, with {unsaved_ms}"));
@@ -90,7 +90,7 @@ impl World {
     /// minute of the cap. So an iteration that is further than that from the latest commit begins
     /// only if all the work before those last blocks fits the cap.
     pub(super) fn audit_running_ahead(&mut self, assignment: Assignment, iteration: Iteration) {
-        let (id, job) = (assignment.job, &self.audit.jobs[assignment.job.index()]);
+        let (id, job) = (assignment.job, &self.audit.jobs[assignment.job]);
         let Some(cap_ms) = binding_cap_ms(&self.jobs[&job.name].spec) else { return };
         let blocks = (cap_ms / 60_000).max(2);
         if assignment.attempt != job.work.attempt
@@ -109,7 +109,7 @@ impl World {
 
     /// The job's cap and its unsaved work before `end`, in milliseconds, if that work is too much.
     fn excess(&self, id: JobId, end: Iteration) -> Option<(u64, u64)> {
-        let job = &self.audit.jobs[id.index()];
+        let job = &self.audit.jobs[id];
         // A new leader has only the wall clock to tell it of a slowdown since the last commit.
         let is_judged = self.log.skews_ms.is_empty() && !job.has_ended;
         let cap_ms = binding_cap_ms(&self.jobs[&job.name].spec).filter(|_| is_judged)?;

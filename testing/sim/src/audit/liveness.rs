@@ -49,8 +49,8 @@ impl World {
     /// A job has begun a task, or its driver a thought, that takes this long. `is_it` picks the job
     /// by its index or its name.
     pub(crate) fn note_computing(&mut self, is_it: impl Fn(usize, &str) -> bool, time: Micros) {
-        let jobs = self.audit.jobs.iter_mut().enumerate();
-        for (_, job) in jobs.filter(|(index, job)| is_it(*index, &job.name)) {
+        let jobs = self.audit.jobs.0.iter_mut();
+        for (_, job) in jobs.filter(|(id, job)| is_it(id.index(), &job.name)) {
             job.obligation.computes_until = job.obligation.computes_until.max(self.now + time);
         }
     }
@@ -61,7 +61,7 @@ impl World {
     /// With any other machine, the job is expected to get away from this one.
     pub(crate) fn note_task_ended(&mut self, job: JobId, due: Micros) {
         if self.machines.values().filter(|machine| !machine.is_scrapped).count() == 1 {
-            let obligation = &mut self.audit.jobs[job.index()].obligation;
+            let obligation = &mut self.audit.jobs[job].obligation;
             // The time since the last look is credited by the next one, like any other.
             let from = due.max(obligation.paused_until).max(obligation.computes_until);
             obligation.paused += obligation.looked_at.saturating_sub(from);
@@ -72,20 +72,20 @@ impl World {
     /// Notes a new start that was proposed in `attempt`, and has ended it. The leader answers for one
     /// that it chose itself, as for a rollback (`journal/liveness-excuses.md`).
     pub(super) fn note_new_start(&mut self, job: JobId, attempt: Attempt) {
-        let obligation = &mut self.audit.jobs[job.index()].obligation;
+        let obligation = &mut self.audit.jobs[job].obligation;
         obligation.forced_starts += u32::from(obligation.forced_proposals.contains(&attempt));
     }
 
     /// Notes that the simulator has turned a patch that was proposed in `attempt` into a new start.
     pub(crate) fn note_forced_proposal(&mut self, job: JobId, attempt: Attempt) {
-        self.audit.jobs[job.index()].obligation.forced_proposals.insert(attempt);
+        self.audit.jobs[job].obligation.forced_proposals.insert(attempt);
     }
 
     /// How slow the machines are that this job has to use, if it has computed since `began`. A job
     /// that may be balanced can use the quickest of its machines. Any other waits for the slowest
     /// that has had one of its partitions.
     fn unavoidable_slowness(&self, job: &JobStatus, began: Micros) -> Option<u64> {
-        let obligation = &self.audit.jobs[job.id.index()].obligation;
+        let obligation = &self.audit.jobs[job.id].obligation;
         let balances = self.jobs[&job.name].spec.balance;
         let is_used = |host: &Host| {
             let name = host.machine_name();
@@ -122,7 +122,7 @@ impl World {
             JobState::WaitingForMachines(_) => self.last_holders(job.id).is_empty(),
             _ => !self.are_all_workers_held(job, all),
         };
-        let obligation = &mut self.audit.jobs[job.id.index()].obligation;
+        let obligation = &mut self.audit.jobs[job.id].obligation;
         let us = obligation.computes_until.min(self.now).saturating_sub(began);
         let us = us + std::mem::take(&mut obligation.paused);
         obligation.looked_at = self.now;
@@ -189,7 +189,7 @@ mod tests {
             world.request(|key| Request::Drain { key, machine, drained });
             let attempt = world.status().jobs[0].attempt;
             assert!(world.run_until(10 * SECOND, |world| {
-                world.audit.jobs[0].obligation.forced_proposals.clear();
+                world.audit.jobs[JobId(0)].obligation.forced_proposals.clear();
                 world.status().jobs[0].attempt > attempt
             }));
             world.run_calmly(calm);

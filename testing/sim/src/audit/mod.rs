@@ -8,6 +8,7 @@ mod liveness;
 mod moves;
 
 use std::collections::BTreeMap;
+use std::ops::{Index, IndexMut};
 
 use stencil_checker::{Fact, JobFact};
 use stencil_controller::state::{AttemptOp, Op};
@@ -26,12 +27,29 @@ pub(crate) struct Audit {
     pub moves: moves::Moves,
     /// Applies each entry at the instant that it is committed.
     observer: Controller,
-    /// By [`JobId`].
-    jobs: Vec<Watched>,
+    jobs: Jobs,
     packs: disks::Packs,
     /// Since the faults were healed.
     effort: effort::Effort,
     requests: BTreeMap<RetryKey, Asked>,
+}
+
+/// The jobs of the present log.
+#[derive(Default)]
+struct Jobs(BTreeMap<JobId, Watched>);
+
+impl Index<JobId> for Jobs {
+    type Output = Watched;
+
+    fn index(&self, id: JobId) -> &Watched {
+        &self.0[&id]
+    }
+}
+
+impl IndexMut<JobId> for Jobs {
+    fn index_mut(&mut self, id: JobId) -> &mut Watched {
+        self.0.get_mut(&id).expect("the log has this job")
+    }
 }
 
 #[derive(Default)]
@@ -72,16 +90,21 @@ impl Audit {
             input_monitor: InputMonitor::new(kernels),
             moves: Default::default(),
             observer: new_controller(Host(0), Pid(0)),
-            jobs: Vec::new(),
+            jobs: Jobs::default(),
             packs: disks::Packs::default(),
             effort: Default::default(),
             requests: BTreeMap::new(),
         }
     }
 
+    /// One for a new log. Workers go on using the same kernels.
+    pub fn for_another_log(&self) -> Self {
+        Self { input_monitor: self.input_monitor.clone(), ..Self::new() }
+    }
+
     /// Whether a job of this name has ended, and no other is live.
     pub fn is_over(&self, name: &str) -> bool {
-        self.jobs.iter().rfind(|job| job.name == name).is_some_and(|job| job.has_ended)
+        self.jobs.0.values().rfind(|job| job.name == name).is_some_and(|job| job.has_ended)
     }
 
     pub fn note_request(&mut self, key: RetryKey, request: &Request) {
@@ -89,7 +112,7 @@ impl Audit {
     }
 
     fn is_live(&self, job: JobId) -> bool {
-        !self.jobs[job.index()].has_ended
+        !self.jobs[job].has_ended
     }
 }
 
@@ -115,8 +138,12 @@ impl World {
         iteration: Iteration,
         time: Micros,
     ) {
+        // A worker may still run a job of a log that has been set aside.
+        if !self.audit.jobs.0.contains_key(&assignment.job) {
+            return;
+        }
         self.audit_running_ahead(assignment, iteration);
-        let job = &mut self.audit.jobs[assignment.job.index()];
+        let job = &mut self.audit.jobs[assignment.job];
         job.work.note_task(assignment, iteration, self.now - time, self.now);
         self.audit.effort.note_task(self.now - time, self.now);
         let earliest = job.earliest_tasks.entry(assignment.attempt).or_insert(iteration);
@@ -178,8 +205,8 @@ impl World {
         if let Some(invariant) = self.audit.observer.broken_invariant() {
             self.complain(format!("an invariant of the state is broken: {invariant}"));
         }
-        for id in (0..self.audit.jobs.len() as u64).map(JobId) {
-            let events = self.audit.observer.events(id, self.audit.jobs[id.index()].next_event);
+        for id in Vec::from_iter(self.audit.jobs.0.keys().copied()) {
+            let events = self.audit.observer.events(id, self.audit.jobs[id].next_event);
             events.into_iter().for_each(|event| self.audit_event(id, event));
             self.audit_cap(id);
         }
@@ -188,7 +215,7 @@ impl World {
     /// Adds to the history all that is known only at the end.
     pub(crate) fn close_audit(&mut self) {
         let statuses = self.status().jobs;
-        for (job, status) in std::mem::take(&mut self.audit.jobs).into_iter().zip(&statuses) {
+        for (job, status) in std::mem::take(&mut self.audit.jobs.0).into_values().zip(&statuses) {
             let ran = job.earliest_tasks.into_iter().map(|(attempt, at)| JobFact::Ran(attempt, at));
             let mut facts: Vec<_> = ran.collect();
             facts.push(JobFact::Inputs { checked: job.tasks, wrong: job.wrong_tasks });
@@ -220,12 +247,12 @@ impl World {
     }
 
     fn watch(&mut self, job: &JobStatus) {
-        self.audit.jobs.push(Watched { name: job.name.clone(), ..Watched::default() });
+        self.audit.jobs.0.insert(job.id, Watched { name: job.name.clone(), ..Watched::default() });
         self.note(job, JobFact::Reference(self.jobs[&job.name].script.answers.clone()));
     }
 
     fn audit_event(&mut self, id: JobId, event: Event) {
-        let job = &mut self.audit.jobs[id.index()];
+        let job = &mut self.audit.jobs[id];
         job.next_event = event.index + 1;
         job.work.note_event(&event);
         job.has_ended |= matches!(event.kind, EventKind::Finished | EventKind::Failed { .. });
@@ -237,14 +264,14 @@ impl World {
         self.count(describe(&event));
         if let EventKind::CheckpointSaved { checkpoint, ref left_out, .. } = event.kind {
             self.audit.packs.acknowledge(id, checkpoint, left_out);
-            let spec = &self.jobs[&self.audit.jobs[id.index()].name].spec;
+            let spec = &self.jobs[&self.audit.jobs[id].name].spec;
             if spec.checkpoint_every_ms.or(spec.work_lost_max_ms).is_none() {
                 self.count("a checkpoint is saved under the default policy");
             }
             if !left_out.is_empty() {
                 self.count("a checkpoint leaves out a dead field");
             }
-            let script = &self.jobs[&self.audit.jobs[id.index()].name].script;
+            let script = &self.jobs[&self.audit.jobs[id].name].script;
             if let Some(field) =
                 left_out.iter().find(|it| !script.dead_fields.contains(&(event.iteration, **it)))
             {

@@ -98,7 +98,10 @@ impl World {
     }
 
     fn keep_driver(&mut self, name: String) {
-        if self.drivers.values().all(|driver| driver.name != name) && !self.audit.is_over(&name) {
+        if self.jobs.contains_key(&name)
+            && self.drivers.values().all(|driver| driver.name != name)
+            && !self.audit.is_over(&name)
+        {
             self.start_driver(&name, None);
         }
         let delay = self.dice.within(200 * MS..=1500 * MS);

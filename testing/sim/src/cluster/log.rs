@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use stencil_checker::Fact;
+use stencil_controller::state::Op;
 use stencil_controller::{Command, Ticket};
 use stencil_protocol::{Incarnation, Term};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::kind_of;
 use crate::network::{decode, encode};
@@ -40,6 +41,8 @@ pub(crate) struct Log {
     /// When the others give up on it, unless it reaches a majority first.
     election_at: Micros,
     is_leaderless: bool,
+    /// Tells its leaders from those of other logs, if there may be any.
+    pub name: Option<u64>,
 }
 
 #[derive(Default)]
@@ -131,7 +134,11 @@ impl World {
         self.renew_lease(pid);
         self.trace(pid, format_args!("leads term {term}"));
         self.count("an election");
-        self.tell_controller(pid, |logic| logic.on_leading(term, Incarnation(term.0)));
+        let drawn = self.log.name.map(|name| xxh3_64_with_seed(&term.0.to_le_bytes(), name));
+        self.tell_controller(pid, |logic| {
+            logic.on_leading(term, Incarnation(drawn.unwrap_or(term.0)));
+            drawn.inspect(|_| logic.take_over());
+        });
         self.tick_while_leading(pid, term);
     }
 
@@ -141,6 +148,14 @@ impl World {
         if std::mem::replace(&mut self.log.is_leaderless, is_leaderless) != is_leaderless {
             self.record(Fact::Leaderless(is_leaderless));
         }
+    }
+
+    /// Does to the log of stopped controllers what `stencil recover` does.
+    pub(crate) fn append_recovery(&mut self) {
+        self.log.proposed.clear();
+        self.log.term.0 += 1 << 20;
+        let incarnation = Incarnation(self.dice.any());
+        self.commit(encode(&Command { time_ms: 0, incarnation, op: Op::Recovered }));
     }
 
     fn keep_log(&mut self) {

@@ -1,6 +1,7 @@
 //! What can be done to a cluster, and the storm that does it at random.
 
 mod gray;
+mod logs;
 mod losses;
 mod random;
 mod storm;
@@ -13,6 +14,7 @@ use stencil_protocol::Attempt;
 use stencil_protocol::node::DriverEnd;
 
 pub use self::gray::Mishap;
+pub use self::logs::StoredLog;
 pub(crate) use self::storm::Storm;
 pub use self::zones::ZONE_SEEDS;
 use crate::{Host, Micros, Pid, Role, World};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_protocol::status::{CopyStatus, Process, Role};
 use stencil_protocol::words::{count, list};
-use stencil_protocol::{CorrelatedLoss, FailureDomain, MachineName};
+use stencil_protocol::{CorrelatedLoss, FailureDomain, JobId, MachineName};
 
 use super::Status;
 
@@ -16,6 +16,8 @@ pub struct Survival {
     /// The loss of each zone, and of the preemptible machines if some are durable; and what an
     /// operator would be needed for after it, if anything.
     pub losses: BTreeMap<CorrelatedLoss, Vec<&'static str>>,
+    /// The jobs of other logs of which the stores still hold checkpoints.
+    pub unknown_jobs: BTreeSet<JobId>,
 }
 
 impl Survival {
@@ -48,7 +50,7 @@ impl Survival {
             harms.into_iter().filter_map(|(is_so, harm)| is_so.then_some(harm)).collect()
         };
         let losses = losses.iter().map(|loss| (loss.clone(), harms(loss))).collect();
-        Self { copies_min: copies.copies_min, losses }
+        Self { copies_min: copies.copies_min, losses, unknown_jobs: copies.unknown_jobs.clone() }
     }
 
     /// The same in sentences.
@@ -76,6 +78,14 @@ impl Survival {
                 ),
             }
         }));
+        if !self.unknown_jobs.is_empty() {
+            let files = self.unknown_jobs.iter().map(|id| format!("checkpoints/j{id}-*"));
+            remarks.push(format!(
+                "The stores keep checkpoints of another log's jobs, in case that log returns. To free \
+                 them, delete {} in every node's folder.",
+                Vec::from_iter(files).join(" ")
+            ));
+        }
         remarks
     }
 }

@@ -14,6 +14,7 @@ use tokio::sync::{oneshot, watch};
 use super::folder::{LOG_FILE, damaged, io_error};
 use crate::error::Fault;
 use crate::raft::types::{Entry, Record, Types, Vote, entry_run};
+use crate::rejoin::{Founding, Standing};
 use crate::{GroupId, LogId, MemberId, OpenError};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
@@ -33,6 +34,8 @@ pub(crate) struct Identity {
 #[derive(Default)]
 pub(super) struct Contents {
     pub identity: Option<Identity>,
+    /// That of the identity's group.
+    pub standing: Standing,
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
     /// The last entry known to be committed. It reaches the disk with the next entry, or after a lull.
@@ -47,6 +50,10 @@ pub(super) struct Contents {
 }
 
 impl Contents {
+    pub fn founding(&self) -> Option<Founding> {
+        Some(Founding { group_id: self.identity?.group_id?, standing: self.standing })
+    }
+
     pub fn insert(&mut self, entry: Entry) {
         if let EntryPayload::Membership(_) | EntryPayload::Normal(Record::Witnesses(_)) =
             entry.payload
@@ -67,7 +74,7 @@ impl Contents {
 }
 
 pub(super) enum Change {
-    Identity(Identity),
+    Identity(Identity, Standing),
     Vote(Vote),
     Append { entries: Vec<Entry>, committed: Option<LogId> },
     TruncateFrom(u64),
@@ -136,6 +143,7 @@ impl Disk {
         };
         let mut contents = Contents {
             identity: get(&state, "identity")?,
+            standing: get(&state, "standing")?.unwrap_or_default(),
             vote: get(&state, "vote")?,
             purged: get(&state, "purged")?,
             committed: get(&state, "committed")?.flatten(),
@@ -192,7 +200,10 @@ impl Disk {
         let mut state = transaction.open_table(STATE)?;
         for change in changes {
             match change {
-                Change::Identity(identity) => put(&mut state, "identity", &identity)?,
+                Change::Identity(identity, standing) => {
+                    put(&mut state, "identity", &identity)?;
+                    put(&mut state, "standing", &standing)?;
+                }
                 Change::Vote(vote) => put(&mut state, "vote", &vote)?,
                 Change::Append { entries: batch, committed } => {
                     put(&mut state, "committed", &committed)?;

@@ -14,8 +14,8 @@ use tokio::sync::{oneshot, watch};
 
 use super::disk::{Change, Contents, Disk, Identity, Work};
 use crate::raft::types::{Entry, Record, Types, Vote, entry_run, entry_weight};
-use crate::rejoin::WitnessLists;
-use crate::{LogId, Membership, RunId};
+use crate::rejoin::{Founding, WitnessLists};
+use crate::{LogId, MemberId, Membership, RunId};
 
 /// A replication message stops growing at this size.
 const BATCH_BYTES: usize = 4 << 20;
@@ -53,13 +53,23 @@ impl LogStore {
         self.0.contents.lock().identity
     }
 
-    /// Changes the identity; durable before any later write is.
-    pub fn update_identity(&self, update: impl FnOnce(Option<Identity>) -> Identity) -> Identity {
+    /// `None` while the member is blank.
+    pub fn founding(&self) -> Option<Founding> {
+        self.0.contents.lock().founding()
+    }
+
+    /// Sets the member's id and changes its group; durable before any later write is.
+    pub fn update_identity(
+        &self,
+        id: MemberId,
+        update: impl FnOnce(Option<Founding>) -> Option<Founding>,
+    ) {
         let mut contents = self.0.contents.lock();
-        let identity = update(contents.identity);
-        contents.identity = Some(identity);
-        self.queue(Work::Write(Change::Identity(identity)));
-        identity
+        let founding = update(contents.founding());
+        let identity = Identity { id, group_id: founding.map(|it| it.group_id) };
+        let standing = founding.map(|it| it.standing).unwrap_or_default();
+        (contents.identity, contents.standing) = (Some(identity), standing);
+        self.queue(Work::Write(Change::Identity(identity, standing)));
     }
 
     pub fn raft_term(&self) -> u64 {

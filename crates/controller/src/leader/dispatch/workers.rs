@@ -64,6 +64,7 @@ impl Leader {
         };
         if self.jobs.get(assignment.job).is_some_and(|led| led.ranks.is_assigned(assignment, conn))
             && let Some(job) = state.job(assignment.job)
+            && job.assignment(assignment.rank) == assignment
         {
             self.on_rank(state, job, assignment, message);
         }

@@ -71,6 +71,9 @@ pub(crate) struct Job {
     pub allocation: Allocation,
     pub placement: Placement,
     pub attempt: Attempt,
+    /// The leadership that gave the attempt its workers.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    attempt_origin: Incarnation,
     pub run: Run,
     pub checkpoints: Checkpoints,
     /// As of the saved checkpoint.
@@ -120,7 +123,12 @@ impl Job {
     }
 
     pub fn assignment(&self, rank: RankId) -> Assignment {
-        Assignment { job: self.id, attempt: self.attempt, rank }
+        Assignment {
+            job: self.id,
+            attempt: self.attempt,
+            rank,
+            origin: self.attempt_origin.0 as u32,
+        }
     }
 
     pub fn is_running(&self) -> bool {

@@ -197,7 +197,12 @@ mod tests {
     #[test]
     fn a_patch_wakes_only_the_partitions_that_it_concerns() {
         let join = Join {
-            assignment: Assignment { job: JobId(0), attempt: Attempt(1), rank: RankId(0) },
+            assignment: Assignment {
+                job: JobId(0),
+                attempt: Attempt(1),
+                rank: RankId(0),
+                origin: 0,
+            },
             incarnation: Default::default(),
             position: Position(0),
             schema: Schema::default(),

@@ -26,6 +26,7 @@ impl Job {
             return;
         }
         (self.phase, self.started_ms) = (Phase::Running, cx.time_ms);
+        self.attempt_origin = cx.incarnation;
         (self.round_trip_us, self.held_bytes) = (round_trip_us, 0);
         self.note(EventKind::Started { workers: workers.len() as u32 }, cx);
         self.allocation.start(workers, spares);
@@ -103,6 +104,7 @@ impl Job {
         }
         gone.into_iter().for_each(|rank| self.release(rank, cx));
         self.rewind();
+        self.attempt_origin = cx.incarnation;
         self.allocation.rejoin();
         new_workers.into_iter().for_each(|worker| self.allocation.add(worker, self.run.next));
         true
