@@ -1,5 +1,6 @@
 //! The leader's knowledge of which machine holds which pack.
 
+mod awaited;
 mod confirmation;
 mod copies;
 mod drain;
@@ -18,6 +19,7 @@ use stencil_protocol::{
     Timeouts,
 };
 
+use self::awaited::{Departures, Intake};
 pub use self::confirmation::{ConfirmationStatus, ReplicaConfirmation};
 use self::copies::{Copies, GroupId};
 pub use self::reconcile::Owner;
@@ -35,6 +37,8 @@ const SHUN_MS: u64 = 120_000;
 const STEADY_GRACES: u64 = 4;
 /// A disk that reads or writes more slowly than this is taken to have stopped.
 const DISK_BYTES_PER_MS_MIN: u64 = 5_000;
+/// A repair is given up after this long, and the time that the slowest disk would need.
+const REPAIR_TIMEOUT_MS: u64 = 15_000;
 
 /// Every copy that nodes have reported. It is not replicated: a new leader starts with an empty
 /// one, and nodes list their packs when they connect.
@@ -48,12 +52,15 @@ pub struct Inventory {
     grace_ms: u64,
     /// How long a store may take to answer, besides the time for what it must read.
     stall_ms: u64,
+    /// When every node that runs will have found this leader.
+    all_heard_at_ms: u64,
     /// The connected machines.
     machines: BTreeMap<MachineName, Machine>,
     /// When each machine last failed to store a pack.
     failed_at_ms: BTreeMap<MachineName, u64>,
     /// For the machines that have lately disconnected: when their grace ends, and when they last did.
     absences: BTreeMap<MachineName, (u64, u64)>,
+    departures: Departures,
     drained: BTreeSet<MachineName>,
     copies: Copies,
     spread: Spread,
@@ -79,6 +86,7 @@ struct Machine {
     /// For the packs that it has been asked to read again in this session.
     verifications: BTreeMap<PackId, Verification>,
     backlog: Backlog,
+    intake: Intake,
     /// When it was first late with a new pack, unless its store has answered since.
     silent_since_ms: Option<u64>,
     /// The new packs with which it is late, if it is passed over for nothing else.
@@ -100,7 +108,8 @@ impl Inventory {
     /// An inventory of nothing, for a leader elected at this time.
     pub fn new(now_ms: u64, timeouts: Timeouts) -> Self {
         let (grace_ms, stall_ms) = (timeouts.repair_grace_ms(), timeouts.store_stall_ms());
-        Self { now_ms, grace_ms, stall_ms, ..Self::default() }
+        let all_heard_at_ms = now_ms + timeouts.failure_ms();
+        Self { now_ms, grace_ms, stall_ms, all_heard_at_ms, ..Self::default() }
     }
 
     /// Starts a node's session. What it lists replaces all that was known of its machine.
@@ -123,6 +132,7 @@ impl Inventory {
             answered,
             verifications,
             backlog,
+            intake: Intake::default(),
             silent_since_ms,
             overdue: BTreeSet::new(),
             stored_at_ms,
@@ -139,6 +149,7 @@ impl Inventory {
     /// briefly to answer for its copies, would otherwise never be replaced.
     pub fn disconnect(&mut self, name: &MachineName, now_ms: u64) {
         self.now_ms = now_ms;
+        self.note_departure(name);
         let Some(machine) = self.machines.remove(name) else { return };
         self.absences.retain(|_, (_, last_ms)| now_ms < *last_ms + STEADY_GRACES * self.grace_ms);
         let absence = self.absences.entry(name.clone()).or_insert((now_ms + self.grace_ms, 0));
@@ -161,6 +172,7 @@ impl Inventory {
         match *message {
             FromNode::Stored(pack, bytes) => {
                 machine.packs.insert(pack);
+                machine.intake.on_stored(pack);
                 machine.stored_at_ms = Some(now_ms);
                 let has_caught_up = machine.overdue.remove(&pack) && machine.overdue.is_empty();
                 let was_repair = self.finish_repair(pack, name);
@@ -186,6 +198,7 @@ impl Inventory {
                 machine.backlog.on_read(pack, now_ms);
             }
             FromNode::NotStored(pack, _) => {
+                machine.intake.on_not_stored(pack, self.copies.get(pack).is_some(), now_ms);
                 self.note_failure(name);
                 self.postpone_repair(pack, name);
             }
@@ -235,8 +248,14 @@ impl Inventory {
         let mut machines: Vec<_> = self.staying().map(|it| (it, &self.machines[it])).collect();
         machines.sort_by_key(|(name, _)| self.reluctance(name, now_ms));
         let willing = machines.partition_point(|(name, _)| self.reluctance(name, now_ms).is_none());
-        let chosen = machines.into_iter().take(willing.max(COPIES));
-        Copysets::new(chosen.map(|(name, machine)| (name.clone(), machine.store)))
+        let (chosen, others) = machines.split_at(willing.max(COPIES).min(machines.len()));
+        let threat = self.threat(chosen.iter().map(|it| it.0));
+        let needed = others.iter().filter(|(name, _)| {
+            threat.is_some() && self.answers(&threat, name) && self.may_take_copies(name)
+        });
+        Copysets::new(
+            chosen.iter().chain(needed).map(|&(name, machine)| (name.clone(), machine.store)),
+        )
     }
 
     /// The highest id under which a connected machine holds anything of this job, even from a
@@ -292,7 +311,10 @@ impl Inventory {
                 return None;
             }
         }
-        let is_spread = || !manifest.pending_packs().any(|pack| self.is_exposed(pack));
+        let is_spread = || {
+            !manifest.pending_packs().any(|pack| self.is_exposed(pack))
+                && !self.has_yet_to_meet_holders(manifest)
+        };
         self.safety_with(manifest, COPIES).filter(|_| is_spread())
     }
 

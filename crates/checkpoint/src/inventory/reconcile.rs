@@ -10,15 +10,13 @@ use stencil_protocol::node::{StoreOrder, ToNode};
 use stencil_protocol::{JobId, MachineName, PackId};
 
 use super::copies::{GroupId, group_of};
-use super::{DISK_BYTES_PER_MS_MIN, Inventory};
+use super::{DISK_BYTES_PER_MS_MIN, Inventory, REPAIR_TIMEOUT_MS};
 use crate::{COPIES, Copysets, Manifest};
 
 /// While machines are being drained, only the limit for each target holds, and it is higher.
 const REPAIRS_MAX: usize = 256;
 const REPAIRS_PER_TARGET_MAX: usize = 4;
 const EVACUATIONS_PER_TARGET_MAX: usize = 16;
-/// A repair is given up after this long, and the time that the slowest disk would need.
-const REPAIR_TIMEOUT_MS: u64 = 15_000;
 const RETRY_MS: u64 = 1_000;
 
 /// What committed state says about a job that packs belong to.
@@ -127,7 +125,13 @@ impl Inventory {
         let now_ms = self.now_ms;
         let expired = self.repairs.extract_if(.., |_, repair| repair.until_ms <= now_ms);
         let targets = Vec::from_iter(expired.filter_map(|(_, repair)| repair.target));
-        targets.iter().for_each(|target| self.note_failure(target));
+        for target in &targets {
+            self.note_failure(target);
+            self.machines
+                .get_mut(target)
+                .into_iter()
+                .for_each(|it| it.intake.on_repair_failed(now_ms));
+        }
     }
 
     fn start_repairs<'a>(
@@ -243,6 +247,7 @@ impl Inventory {
         let sources = sources.into_iter().map(|source| self.machines[source].store).collect();
         let until_ms = self.now_ms + REPAIR_TIMEOUT_MS + entry.bytes / DISK_BYTES_PER_MS_MIN;
         self.repairs.insert(pack, Repair { target: Some(target.clone()), until_ms });
+        self.machines.get_mut(&target)?.intake.on_ordered(pack, self.now_ms);
         Some((target, ToNode::Store(StoreOrder::Copy(pack, sources))))
     }
 

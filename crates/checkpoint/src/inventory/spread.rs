@@ -18,6 +18,8 @@ pub(super) struct Spread {
     /// The losses that would take every machine that can store a copy, or `None` if there is no such
     /// machine or none has a domain. Nothing can be done about them.
     unavoidable: Option<BTreeSet<CorrelatedLoss>>,
+    /// The connected machines that count although they are late.
+    awaited: BTreeSet<MachineName>,
     /// The packs whose holders have changed, and when to copy each if it is exposed.
     suspects: BTreeMap<PackId, u64>,
 }
@@ -71,13 +73,15 @@ impl Inventory {
     }
 
     /// The first avoidable loss that would take all of these connected machines. Those that are
-    /// drained or stalled do not count.
+    /// drained do not count, nor those that are stalled and not awaited.
     pub(crate) fn threat<'a>(
         &'a self,
         holders: impl Iterator<Item = &'a MachineName>,
     ) -> Option<CorrelatedLoss> {
         let unavoidable = self.spread.unavoidable.as_ref()?;
-        let holders = holders.filter(|it| !self.drained.contains(it) && !self.is_stalled(it));
+        let holders = holders.filter(|it| {
+            !self.drained.contains(it) && (!self.is_stalled(it) || self.is_awaited(it))
+        });
         let domains = Vec::from_iter(holders.map(|it| self.domain(it)));
         CorrelatedLoss::taking_all(domains.iter().copied()).find(|it| !unavoidable.contains(it))
     }
@@ -94,12 +98,14 @@ impl Inventory {
 
     /// Works out which losses can be avoided now. It costs O(machines), and O(copies) if they change.
     pub(super) fn review_spread(&mut self) {
-        let domains = self.connected().filter(|it| self.takes_copies(it)).map(|it| self.domain(it));
-        let domains = Vec::from_iter(domains);
-        let unavoidable = (domains.iter().any(|it| **it != FailureDomain::default()))
-            .then(|| CorrelatedLoss::taking_all(domains.iter().copied()).collect());
+        let (mut awaited, domains) = self.review_awaited();
+        let unavoidable: Option<BTreeSet<_>> =
+            (domains.iter().any(|it| **it != FailureDomain::default()))
+                .then(|| CorrelatedLoss::taking_all(domains.iter().copied()).collect());
+        awaited.retain(|_| unavoidable.is_some());
+        self.spread.awaited = awaited;
         if unavoidable != self.spread.unavoidable {
-            self.spread = Spread { unavoidable, suspects: BTreeMap::new() };
+            (self.spread.unavoidable, self.spread.suspects) = (unavoidable, BTreeMap::new());
             let packs = self.machines.values().flat_map(|it| &it.packs).copied();
             self.spread.suspect(packs, self.now_ms + self.grace_ms);
         }
@@ -120,10 +126,14 @@ impl Inventory {
     }
 
     fn takes_copies(&self, name: &MachineName) -> bool {
-        !self.drained.contains(name) && !self.is_stalled(name) && self.is_sound(name, self.now_ms)
+        self.is_prompt(name) || self.is_awaited(name)
     }
 
-    fn domain(&self, name: &MachineName) -> &FailureDomain {
+    pub(super) fn is_awaited(&self, name: &MachineName) -> bool {
+        self.spread.awaited.contains(name) && !self.drained.contains(name)
+    }
+
+    pub(super) fn domain(&self, name: &MachineName) -> &FailureDomain {
         &self.machines[name].domain
     }
 }

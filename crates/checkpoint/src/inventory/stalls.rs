@@ -51,7 +51,7 @@ impl Backlog {
         self.late_at_ms = None;
     }
 
-    fn is_late(&self, now_ms: u64) -> bool {
+    pub fn is_late(&self, now_ms: u64) -> bool {
         self.due_ms.is_some_and(|due_ms| due_ms <= now_ms)
     }
 }
@@ -126,6 +126,8 @@ impl Inventory {
 
     /// Whether this store is stalled, and all its packs have enough copies elsewhere.
     pub(super) fn is_replaced(&self, name: &MachineName) -> bool {
-        self.is_stalled(name) && !self.packs_on(name).any(|it| self.is_short_without_stalled(it))
+        self.is_stalled(name)
+            && !self.is_awaited(name)
+            && !self.packs_on(name).any(|it| self.is_short_without_stalled(it))
     }
 }

@@ -95,7 +95,9 @@ impl Inventory {
         let mut requests = BTreeMap::<MachineName, Vec<PackId>>::new();
         for &pack in packs {
             for name in self.copies.get(pack).into_iter().flat_map(|entry| &entry.holders) {
-                let is_spared = self.is_stalled(name) && !self.is_short_without_stalled(pack);
+                let is_spared = self.is_stalled(name)
+                    && !self.is_awaited(name)
+                    && !self.is_short_without_stalled(pack);
                 if is_spared || self.drained.contains(name) {
                     continue;
                 }

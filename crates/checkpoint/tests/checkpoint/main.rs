@@ -1,5 +1,6 @@
 //! The crate's tests, in one binary.
 
+mod awaited;
 mod export;
 mod inventory;
 mod manifest;

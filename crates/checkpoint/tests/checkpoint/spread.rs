@@ -119,7 +119,7 @@ fn a_checkpoint_waits_until_no_pack_lies_in_one_zone() {
 fn packs_and_pages_are_copied_to_a_durable_machine_that_joins_or_takes_over() {
     let mut world = World::of((0..7).map(|it| domain(it % 2, it >= 5)).collect());
     (5..7).for_each(|durable| world.disconnect(durable));
-    world.settle(0);
+    world.settle(60_000);
     world.save(&[0]);
     let page = world.manifest.page(0);
     (0..3).for_each(|holder| world.store(holder, page));
