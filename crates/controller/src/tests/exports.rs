@@ -174,3 +174,26 @@ fn the_export_of_a_job_that_waits_for_its_checkpoint_fails_and_names_the_holders
     let said = format!("{:?}", receipt(&mut world, 9001));
     assert!(holders.iter().all(|it| said.contains(&it.to_string())), "{said}");
 }
+
+#[test]
+fn exports_to_other_folders_do_not_put_off_the_periodic_ones() {
+    let (mut world, mut driver) = running(3, |_| ());
+    world.ask(export(9001, "/periodic", Exporting::Every(10_000)));
+    work(&mut world, &mut driver);
+    for key in 10_000..10_600 {
+        // Most are refused, since one is under way. So each follows the last with no gap.
+        world.ask(export(key, "/plot", Exporting::Once));
+        driver.run(&mut world, 100);
+        world.run_store_requests();
+    }
+    let events = world.events("job");
+    let [periodic, plots] = ["/periodic/", "/plot/"].map(|parent| {
+        let kinds = events.iter().map(|event| &event.kind);
+        kinds
+            .filter(
+                |it| matches!(it, EventKind::Exported { folder, .. } if folder.starts_with(parent)),
+            )
+            .count()
+    });
+    assert!((5..=8).contains(&periodic) && plots > 10, "{periodic} and {plots}");
+}

@@ -130,22 +130,27 @@ fn begin(
     let awaits_driver = has_driver && job.export_awaits_driver(wall_ms);
     let is_on_workers = job.is_running() && job.run.placed;
     let can_save = has_machines && !is_stalled && job.waiting.is_empty();
-    let (folder, request) = match (&exports.request, &exports.periodic) {
+    let due_folder = exports.due_folder(manifest.saved(), wall_ms);
+    let needs_better_cut = can_save && is_on_workers && !job.is_export_boundary(job.history.base);
+    let is_exportable = || inventory.can_restore(manifest) && job.export_contents().is_ok();
+    let (folder, request) = match (&exports.request, due_folder) {
+        // Requests may follow each other with no gap, so the two kinds take turns.
+        (Some(request), Some(folder))
+            if request.folder != *folder
+                && !exports.was_last_periodic
+                && !needs_better_cut
+                && is_exportable() =>
+        {
+            (folder, None)
+        }
         (Some(_), _)
             if can_save && (awaits_driver || (is_on_workers && job.export_needs_checkpoint())) =>
         {
             return None;
         }
         (Some(request), _) => (&request.folder, Some(request.number)),
-        (None, Some((folder, every_ms)))
-            if exports.is_last_older_than(*every_ms, wall_ms)
-                && manifest.saved() > exports.exported =>
-        {
-            if can_save && is_on_workers && !job.is_export_boundary(job.history.base) {
-                return Some(end_with(job, JobOp::ExportDue, out));
-            }
-            (folder, None)
-        }
+        (None, Some(_)) if needs_better_cut => return Some(end_with(job, JobOp::ExportDue, out)),
+        (None, Some(folder)) => (folder, None),
         _ => return None,
     };
     let Some(checkpoint) = manifest.saved() else {

@@ -25,10 +25,16 @@ pub(crate) struct Exports {
     pub request: Option<ExportRequest>,
     /// The folder to export to from time to time, and how often.
     pub periodic: Option<(String, u64)>,
-    /// When the last export ended, by the wall clock.
+    /// When the last export to that folder ended, by the wall clock.
     pub last_ms: u64,
-    /// The checkpoint that was last exported.
+    /// The checkpoint that was last exported, to any folder.
     pub exported: Option<CheckpointId>,
+    /// The one that was last exported to the periodic folder.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    exported_periodically: Option<CheckpointId>,
+    /// Whether the last export was to that folder.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    pub was_last_periodic: bool,
     /// The export that the job began from.
     pub origin: Option<Arc<Origin>>,
     /// Whether its record is still being read. The job gets no workers until it is.
@@ -145,7 +151,14 @@ impl Exports {
         Self { origin: self.origin.clone(), ..self.retired() }
     }
 
-    /// Whether this long has passed since the last export. If that seems to lie in the future, the
+    /// The periodic folder, if its time has come and it lacks the `saved` checkpoint.
+    pub fn due_folder(&self, saved: Option<CheckpointId>, wall_ms: u64) -> Option<&String> {
+        let (folder, every_ms) = self.periodic.as_ref()?;
+        (self.is_last_older_than(*every_ms, wall_ms) && saved > self.exported_periodically)
+            .then_some(folder)
+    }
+
+    /// Whether this long has passed since the last export to the periodic folder. If that seems to lie in the future, the
     /// clocks cannot tell, and one export too many costs less than one too few.
     pub fn is_last_older_than(&self, age_ms: u64, wall_ms: u64) -> bool {
         wall_ms.checked_sub(self.last_ms).is_none_or(|passed_ms| passed_ms >= age_ms)
@@ -183,6 +196,7 @@ impl Exports {
             _ => {
                 if let Exporting::Every(every_ms) = how {
                     self.periodic = Some((folder.clone(), every_ms));
+                    self.exported_periodically = None;
                 }
                 self.add_request(folder, from, made_ms, false);
             }
@@ -209,9 +223,17 @@ impl Exports {
         written: Option<CheckpointId>,
         now_ms: u64,
     ) -> bool {
-        (self.last_ms, self.exported) = (now_ms, written.or(self.exported));
+        let answered = self.request.take_if(|it| Some(it.number) == request);
+        let folders = answered.as_ref().zip(self.periodic.as_ref());
+        self.was_last_periodic =
+            request.is_none() || folders.is_some_and(|(it, (folder, _))| it.folder == *folder);
+        if self.was_last_periodic {
+            self.last_ms = now_ms;
+            self.exported_periodically = written.or(self.exported_periodically);
+        }
+        self.exported = written.or(self.exported);
         self.ended += 1;
-        self.request.take_if(|it| Some(it.number) == request).is_some_and(|it| !it.is_periodic)
+        answered.is_some_and(|it| !it.is_periodic)
     }
 
     fn add_request(&mut self, folder: String, from: StatementId, made_ms: u64, is_periodic: bool) {
