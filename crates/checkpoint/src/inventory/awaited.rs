@@ -41,15 +41,19 @@ impl Intake {
         match self.ordered.remove(&pack) {
             true if is_wanted => self.on_repair_failed(now_ms),
             true => self.barren_since_ms = None,
-            false => self.refused_at_ms = Some(now_ms),
+            false => self.on_refused(now_ms),
         }
     }
 
     /// The fault may be the source's, so it counts only if no copy has arrived for a long time.
     pub fn on_repair_failed(&mut self, now_ms: u64) {
         if self.barren_since_ms.is_some_and(|since_ms| now_ms >= since_ms + REPAIR_TIMEOUT_MS) {
-            self.refused_at_ms = Some(now_ms);
+            self.on_refused(now_ms);
         }
+    }
+
+    pub fn on_refused(&mut self, now_ms: u64) {
+        self.refused_at_ms = Some(now_ms);
     }
 
     fn has_refused(&self, now_ms: u64) -> bool {

@@ -91,6 +91,8 @@ struct Machine {
     silent_since_ms: Option<u64>,
     /// The new packs with which it is late, if it is passed over for nothing else.
     overdue: BTreeSet<PackId>,
+    /// Those of its packs that repairs have put there in this session.
+    rebuilt: BTreeSet<PackId>,
     /// When it last stored a pack in this session.
     stored_at_ms: Option<u64>,
 }
@@ -135,6 +137,7 @@ impl Inventory {
             intake: Intake::default(),
             silent_since_ms,
             overdue: BTreeSet::new(),
+            rebuilt: BTreeSet::new(),
             stored_at_ms,
         };
         self.spread.suspect(machine.packs.iter().copied(), self.now_ms + self.grace_ms);
@@ -189,6 +192,11 @@ impl Inventory {
             FromNode::Lost(pack) => {
                 machine.packs.remove(&pack);
                 machine.verifications.remove(&pack);
+                if machine.rebuilt.remove(&pack) {
+                    machine.intake.on_refused(now_ms);
+                    self.note_failure(name);
+                    self.count_failed_repair(pack, name);
+                }
                 self.copies.remove(pack, name, 0);
                 self.spread.suspect([pack], now_ms);
             }

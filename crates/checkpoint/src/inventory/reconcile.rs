@@ -89,6 +89,7 @@ impl Inventory {
     fn forget_on(&mut self, name: &MachineName, pack: PackId) -> bool {
         self.machines.get_mut(name).is_some_and(|machine| {
             machine.verifications.remove(&pack);
+            machine.rebuilt.remove(&pack);
             machine.packs.remove(&pack)
         })
     }
@@ -258,6 +259,7 @@ impl Inventory {
             self.repairs.remove(&pack);
             self.failed_repairs.remove(&pack);
             self.repaired.insert((pack, holder.clone()));
+            self.machines.get_mut(holder).into_iter().for_each(|it| _ = it.rebuilt.insert(pack));
         }
         was_repair
     }
@@ -267,8 +269,12 @@ impl Inventory {
         let until_ms = self.now_ms + RETRY_MS;
         if let Some(repair) = self.repair_onto(pack, target) {
             *repair = Repair { target: None, until_ms };
-            *self.failed_repairs.entry(pack).or_default().entry(target.clone()).or_default() += 1;
+            self.count_failed_repair(pack, target);
         }
+    }
+
+    pub(super) fn count_failed_repair(&mut self, pack: PackId, target: &MachineName) {
+        *self.failed_repairs.entry(pack).or_default().entry(target.clone()).or_default() += 1;
     }
 
     /// Whether this machine has been told to copy this pack, and has yet to answer.

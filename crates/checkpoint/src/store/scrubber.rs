@@ -81,15 +81,25 @@ impl<D: Disk> Store<D> {
 
     /// The size of a pack's file, if all of it is sound.
     fn check_file(&self, pack: PackId) -> Result<u64, StoreError> {
-        let (mut file, header) = read_header(&self.disk, pack)?;
+        let (file, header) = read_header(&self.disk, pack)?;
+        self.check_contents(pack, file, header.pack_len()).map(|()| header.pack_len())
+    }
+
+    /// Reads the `len` bytes of a pack's file from the medium, and tests their checksums.
+    pub(super) fn check_contents(
+        &self,
+        pack: PackId,
+        mut file: D::File,
+        len: u64,
+    ) -> Result<(), StoreError> {
         self.disk.evict(&file);
-        let (len, mut decoder, mut chunk) = (header.pack_len(), Decoder::new(pack), Vec::new());
+        let (mut decoder, mut chunk) = (Decoder::new(pack), Vec::new());
         for offset in (0..len).step_by(CHUNK_BYTES) {
             chunk.resize((len - offset).min(CHUNK_BYTES as u64) as usize, 0);
             self.disk.read_at(&mut file, offset, &mut chunk)?;
             decoder.feed(&chunk)?;
         }
-        Ok(len)
+        Ok(())
     }
 
     /// Reports packs whose files are gone or have changed length as `Lost`. It reads no data.

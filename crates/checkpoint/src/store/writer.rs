@@ -22,6 +22,7 @@ pub struct PackWriter<'a, D: Disk> {
     file: D::File,
     decoder: Decoder,
     has_failed: bool,
+    is_repair: bool,
 }
 
 impl<D: Disk> Store<D> {
@@ -32,7 +33,24 @@ impl<D: Disk> Store<D> {
         let file = self.disk.create(&temp).map_err(StoreError::from);
         let file = file.inspect_err(|why| self.report_not_stored(pack, why))?;
         let (temp, decoder) = (Some(temp), Decoder::new(pack));
-        Ok(PackWriter { store: self, pack, listing, temp, file, decoder, has_failed: false })
+        Ok(PackWriter {
+            store: self,
+            pack,
+            listing,
+            temp,
+            file,
+            decoder,
+            has_failed: false,
+            is_repair: false,
+        })
+    }
+
+    /// The same for a copy that replaces a lost one. No checkpoint may ever ask for it to be read, so
+    /// it is read back before it counts.
+    pub fn write_repair(&self, pack: PackId) -> Result<PackWriter<'_, D>, StoreError> {
+        let mut writer = self.write(pack)?;
+        writer.is_repair = true;
+        Ok(writer)
     }
 
     /// Makes whole packs durable, with one sync of the folder for all, and reports them `Stored`.
@@ -49,6 +67,12 @@ impl<D: Disk> Store<D> {
             }
             self.disk.sync(&mut writer.file)?;
             writer.listing.read_back = self.disk.read_back(&mut writer.file);
+            if writer.is_repair
+                && writer.listing.read_back.is_none()
+                && let Some(temp) = &writer.temp
+            {
+                self.check_contents(writer.pack, self.disk.open(temp)?.0, writer.listing.bytes)?;
+            }
         }
         let _naming = self.naming.lock();
         if let Err(why) = self.name_durably(writers) {

@@ -28,6 +28,7 @@ struct State {
     synced_names: BTreeMap<String, MemoryFile>,
     capacity: Option<usize>,
     changes_left: Option<u64>,
+    is_unreadable: bool,
 }
 
 impl State {
@@ -74,6 +75,11 @@ impl MemoryDisk {
     /// Fails any write that would take the disk's files beyond this size.
     pub fn set_capacity(&self, bytes: Option<usize>) {
         self.0.lock().capacity = bytes;
+    }
+
+    /// Makes every read fail, while writes succeed.
+    pub fn set_unreadable(&self, is_unreadable: bool) {
+        self.0.lock().is_unreadable = is_unreadable;
     }
 
     /// A file's bytes.
@@ -140,6 +146,9 @@ impl Disk for MemoryDisk {
     }
 
     fn read_at(&self, file: &mut MemoryFile, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        if self.0.lock().is_unreadable {
+            return Err(io::Error::other("the disk cannot be read"));
+        }
         let contents = file.0.lock();
         io::Read::read_exact(&mut contents.bytes.get(offset as usize..).unwrap_or_default(), bytes)
     }

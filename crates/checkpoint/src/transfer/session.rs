@@ -158,7 +158,7 @@ pub async fn copy(store: &Store<Folder>, access: &Access, pack: PackId, sources:
         }
         let attempt = async {
             let mut download = Download::start(access, source, timeout, pack, None).await?;
-            let mut writer = store.write(pack)?;
+            let mut writer = store.write_repair(pack)?;
             while !writer.is_whole() {
                 writer.append(download.next_chunk().await?)?;
             }

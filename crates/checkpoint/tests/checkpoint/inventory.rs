@@ -499,3 +499,20 @@ fn a_checkpoint_lacks_what_no_connected_machine_has() {
     assert_eq!(lacks(&world), (true, true));
     assert_eq!(world.inventory.broken_invariant(), None);
 }
+
+#[test]
+fn a_machine_that_loses_a_rebuilt_copy_does_not_get_the_next() {
+    let mut world = World::new(6);
+    world.save(&[0]);
+    let pack = world.first_pack();
+    let victim = world.holders(pack)[0];
+    for is_trusted in [true, false] {
+        world.disks[usize::from(victim)].remove(&pack);
+        world.tell(victim, &FromNode::Lost(pack));
+        world.settle(100);
+        assert_eq!(
+            (world.holders(pack).len(), world.holders(pack).contains(&victim)),
+            (3, is_trusted)
+        );
+    }
+}

@@ -60,7 +60,7 @@ impl World {
                 asked.upgrade()?;
                 let mut packs =
                     data.iter().map(|(id, parts)| (*id, pack::encode(*id, parts.clone())));
-                packs.all(|(id, bytes)| world.store_pack(node, id, &bytes)).then_some(())
+                packs.all(|(id, bytes)| world.store_pack(node, id, &bytes, false)).then_some(())
             };
             let done = move |world: &mut Self, stored: Option<()>| {
                 failures_left.set(failures_left.get() - usize::from(stored.is_none()));
@@ -114,7 +114,9 @@ impl World {
             return;
         }
         let done = move |world: &mut Self, bytes: Option<Vec<u8>>| match bytes {
-            Some(bytes) if world.store_pack(node, pack, &bytes) => world.count("a copy is rebuilt"),
+            Some(bytes) if world.store_pack(node, pack, &bytes, true) => {
+                world.count("a copy is rebuilt")
+            }
             Some(_) => {}
             None => {
                 world.use_store(node, |store| store.report_not_stored(pack, &StoreError::Missing))
@@ -185,16 +187,21 @@ impl World {
         });
     }
 
-    fn store_pack(&mut self, node: Pid, pack: PackId, bytes: &[u8]) -> bool {
+    fn store_pack(&mut self, node: Pid, pack: PackId, bytes: &[u8], is_repair: bool) -> bool {
+        let put = |store: &Store<MemoryDisk>| {
+            let mut writer = if is_repair { store.write_repair(pack) } else { store.write(pack) }?;
+            writer.append(bytes)?;
+            store.commit(vec![writer])
+        };
         let Some(host) = self.processes.get(&node).map(|process| process.host) else {
             return false;
         };
         if !std::mem::take(&mut self.machine(host).is_rigged) {
-            return self.use_store(node, |store| store.put(pack, bytes).is_ok());
+            return self.use_store(node, |store| put(store).is_ok());
         }
         let changes = self.dice.within(0..=5);
         self.machine(host).disk.fail_after(Some(changes));
-        let _ = self.node(node).store.put(pack, bytes);
+        let _ = put(&self.node(node).store);
         self.count("fault: power is lost in the middle of a write");
         self.power_cycle(host, SECOND);
         false

@@ -107,6 +107,12 @@ impl World {
         self.machine(host).disk.set_capacity(bytes);
     }
 
+    /// Makes a machine's disk fail every read, and take writes as before.
+    pub fn fail_reads(&mut self, host: Host) {
+        self.note_fault(format!("fail the reads of h{host}"));
+        self.machine(host).disk.set_unreadable(true);
+    }
+
     /// Flips a bit of a file, if the machine has it.
     pub fn corrupt(&mut self, host: Host, name: &str) {
         self.note_fault(format!("corrupt {name} on h{host}"));
@@ -168,6 +174,7 @@ impl World {
         self.network.mesh_delays.clear();
         for machine in self.machines.values_mut() {
             machine.disk.set_capacity(None);
+            machine.disk.set_unreadable(false);
             machine.is_rigged = false;
         }
         self.note_quorum();

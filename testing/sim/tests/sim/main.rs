@@ -19,6 +19,7 @@ mod seeds;
 mod slow_machines;
 mod stragglers;
 mod stuck_tasks;
+mod unreadable_disks;
 mod zones;
 
 use stencil_client::job_spec;
