@@ -102,8 +102,10 @@ impl State {
                     return self.apply(Command { time_ms, incarnation, op });
                 }
             }
-            Op::Job(id, JobOp::Exported(exported)) if self.shelved(id).is_some() => {
-                self.change_shelved(id, |job| job.end_export(exported, cx));
+            Op::Job(id, op @ (JobOp::Exported(_) | JobOp::Repaired(_)))
+                if self.shelved(id).is_some() =>
+            {
+                self.change_shelved(id, |job| job.apply(op, cx));
             }
             Op::Job(id, JobOp::HostDriver(machine)) if !self.live.contains_key(&id) => {
                 self.held_for_script(id)

@@ -6,6 +6,7 @@ mod confirmation;
 mod deferral;
 mod driver;
 mod exports;
+mod failed_jobs;
 mod falling_back;
 mod faults;
 mod forgetting;

@@ -1,5 +1,6 @@
 //! Describes the cluster and its jobs. It only reads the leader's components.
 
+use stencil_checkpoint::pages::missing_pages;
 use stencil_model::Topology;
 use stencil_protocol::status::{ClusterStatus, CopyStatus, JobStatus, Process, Role, ScriptState};
 use stencil_protocol::status_snapshot::{Known, Map, StatusSnapshot};
@@ -113,11 +114,16 @@ impl Leader {
 
     fn copy_status(&self, state: &State) -> CopyStatus {
         let mut status = self.inventory.copy_status(|id| state.owner(id));
+        let stored_pages = |job: &Job| {
+            if job.exports.is_importing { 0 } else { job.history.record.stored_pages() }
+        };
         let is_incomplete = |job: &Job| {
             self.inventory.lacks_saved(&job.checkpoints.manifest)
                 || job.checkpoints.lost_pages.is_some()
+                || missing_pages(&job.checkpoints.manifest, stored_pages(job), &self.inventory)
+                    .is_some()
         };
-        if state.live.values().any(is_incomplete) {
+        if state.live.values().chain(&state.shelf).any(is_incomplete) {
             status.copies_min = Some(0);
         }
         status
