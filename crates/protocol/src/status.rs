@@ -58,6 +58,8 @@ pub struct CopyStatus {
     pub fatal_losses: BTreeSet<CorrelatedLoss>,
     /// The jobs of other logs of which the stores hold packs. Nothing deletes those.
     pub unknown_jobs: BTreeSet<JobId>,
+    /// The names of the failed jobs whose checkpoints are kept.
+    pub failed_jobs: Vec<String>,
 }
 
 /// What keeps a drained machine from being removed.

@@ -52,6 +52,9 @@ pub struct State {
     /// The ids below `next_job` that no job of this log has had, in order. Another log's may have.
     #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
     skipped_jobs: Vec<Range<JobId>>,
+    /// False while the commands are from before format 4, since those must apply as they first did.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    keeps_every_failed_job: bool,
 }
 
 /// Why a machine gets no work.
@@ -75,7 +78,10 @@ impl State {
             Op::Lead(term) => {
                 self.live.values_mut().for_each(|j| j.note(EventKind::LeaderChanged { term }, cx));
             }
-            Op::TakeOver => self.redraw_job_ids(incarnation.jump(JOB_ID_JUMP_BITS)),
+            Op::TakeOver => {
+                self.keeps_every_failed_job = true;
+                self.redraw_job_ids(incarnation.jump(JOB_ID_JUMP_BITS));
+            }
             Op::Recovered => self.recover(cx),
             Op::Ask(key, digest, ask) => self.ask(key, digest, *ask, cx),
             Op::Quarantine(machine, quarantine) => {

@@ -187,9 +187,11 @@ impl State {
 
     /// Adds a job that has the next id.
     fn create(&mut self, job: Job) -> Result<JobId, Refusal> {
-        if self.live.len() >= LIVE_JOBS_MAX {
-            let why =
-                format!("{LIVE_JOBS_MAX} jobs are live already; wait for some, or cancel them");
+        if self.live.len() + self.shelf.len() >= LIVE_JOBS_MAX {
+            let why = format!(
+                "{LIVE_JOBS_MAX} jobs are live already, or have failed and keep a checkpoint; \
+                 wait for some, or cancel them"
+            );
             return Err(Refusal::Invalid(why));
         }
         if job.spec.is_rerun && self.named(&job.spec.name).is_some() {

@@ -8,8 +8,8 @@ use stencil_protocol::client::{Outcome, Refusal};
 
 use super::{Applying, Job, State};
 
-/// Each holds three copies of a job's data on the machines' disks.
-const SHELVED_MAX: usize = 2;
+/// How many failed jobs the commands of a log from before format 4 keep.
+const FORMERLY_SHELVED_MAX: usize = 2;
 
 impl State {
     /// What a job keeps in the stores, unless it will never need anything there again.
@@ -47,7 +47,7 @@ impl State {
             self.discard_shelved(&job.spec.name, cx);
         }
         if keeps {
-            if self.shelf.len() == SHELVED_MAX {
+            if !self.keeps_every_failed_job && self.shelf.len() == FORMERLY_SHELVED_MAX {
                 let exported = self
                     .shelf
                     .iter()
@@ -88,8 +88,8 @@ impl State {
         }
         let Some(mut job) = self.unshelve(&name) else {
             return Err(Refusal::Invalid(format!(
-                "no checkpoint of a failed job called `{name}` is kept; only the last \
-                 {SHELVED_MAX} jobs that failed after saving one can be retried"
+                "no checkpoint of a failed job called `{name}` is kept; only a job that failed after \
+                 saving one can be retried, until `stencil cancel` frees it"
             )));
         };
         job.note_resumed("it was retried".into(), cx);

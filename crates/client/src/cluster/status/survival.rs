@@ -18,6 +18,8 @@ pub struct Survival {
     pub losses: BTreeMap<CorrelatedLoss, Vec<&'static str>>,
     /// The jobs of other logs of which the stores still hold checkpoints.
     pub unknown_jobs: BTreeSet<JobId>,
+    /// The names of the failed jobs whose checkpoints are kept.
+    pub failed_jobs: Vec<String>,
 }
 
 impl Survival {
@@ -50,7 +52,8 @@ impl Survival {
             harms.into_iter().filter_map(|(is_so, harm)| is_so.then_some(harm)).collect()
         };
         let losses = losses.iter().map(|loss| (loss.clone(), harms(loss))).collect();
-        Self { copies_min: copies.copies_min, losses, unknown_jobs: copies.unknown_jobs.clone() }
+        let CopyStatus { copies_min, unknown_jobs, failed_jobs, .. } = copies.clone();
+        Self { copies_min, losses, unknown_jobs, failed_jobs }
     }
 
     /// The same in sentences.
@@ -78,6 +81,12 @@ impl Survival {
                 ),
             }
         }));
+        if !self.failed_jobs.is_empty() {
+            remarks.push(format!(
+                "These failed jobs keep their checkpoints until `stencil cancel` frees them: {}.",
+                self.failed_jobs.join(", ")
+            ));
+        }
         if !self.unknown_jobs.is_empty() {
             let files = self.unknown_jobs.iter().map(|id| format!("checkpoints/j{id}-*"));
             remarks.push(format!(

@@ -114,6 +114,7 @@ impl Leader {
 
     fn copy_status(&self, state: &State) -> CopyStatus {
         let mut status = self.inventory.copy_status(|id| state.owner(id));
+        status.failed_jobs = state.shelf.iter().map(|job| job.spec.name.clone()).collect();
         let stored_pages = |job: &Job| {
             if job.exports.is_importing { 0 } else { job.history.record.stored_pages() }
         };
