@@ -93,6 +93,8 @@ pub struct FolderMarks {
     pub own: Incarnation,
     /// Those that it found after leaving its own.
     pub others: Vec<Incarnation>,
+    /// The same for all nodes whose folders are known to lie on one file system.
+    pub file_system: Option<u64>,
 }
 
 impl FolderMarks {

@@ -54,6 +54,8 @@ pub struct ClusterStatus {
 pub struct CopyStatus {
     /// The fewest that any pack has, unless nothing is saved.
     pub copies_min: Option<u32>,
+    /// The same, if copies on one file system count as one.
+    pub disks_min: Option<u32>,
     /// The losses that would take every copy of some pack.
     pub fatal_losses: BTreeSet<CorrelatedLoss>,
     /// The jobs of other logs of which the stores hold packs. Nothing deletes those.

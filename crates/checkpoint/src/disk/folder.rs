@@ -2,9 +2,11 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::statvfs;
+use rustix::fs::{major, minor, statvfs};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::blocks::evict;
 use super::file::OpenFile;
@@ -45,6 +47,16 @@ pub(crate) fn sync_parents(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// What all machines call the file system on this device, if it is a shared one.
+fn server_of<'a>(mounts: &'a str, device: &str) -> Option<&'a str> {
+    let line = mounts.lines().find(|line| line.split(' ').nth(2) == Some(device))?;
+    let mut words = line.split_once(" - ")?.1.split(' ');
+    match (words.next()?, words.next()?) {
+        ("gpfs" | "beegfs" | "cifs" | "smb3", source) => Some(source),
+        (_, source) => source.split_once(":/").map(|(server, _)| server),
+    }
+}
+
 impl Disk for Folder {
     type File = OpenFile;
 
@@ -60,6 +72,17 @@ impl Disk for Folder {
         let stats = statvfs(&self.path).ok().filter(|stats| stats.f_blocks > 0)?;
         let bytes = |blocks: u64| blocks.saturating_mul(stats.f_frsize);
         Some((bytes(stats.f_bavail), bytes(stats.f_blocks)))
+    }
+
+    fn file_system(&self) -> Option<u64> {
+        let device = fs::metadata(&self.path).ok()?.dev();
+        let device = format!("{}:{}", major(device), minor(device));
+        let mounts = fs::read("/proc/self/mountinfo").unwrap_or_default();
+        let name = match server_of(&String::from_utf8_lossy(&mounts), &device) {
+            Some(server) => server.to_owned(),
+            None => fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()? + &device,
+        };
+        Some(xxh3_64(name.as_bytes()))
     }
 
     fn create(&self, name: &str) -> io::Result<OpenFile> {
@@ -116,5 +139,17 @@ impl Disk for Folder {
 
     fn sync_folder(&self) -> io::Result<()> {
         File::open(&self.path)?.sync_all()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_shared_file_system_is_known_by_its_server() {
+        let mounts = "29 1 8:1 / / rw - ext4 /dev/sda1 rw\n\
+                      31 29 0:52 / /home rw shared:7 - nfs4 files:/export/home rw\n\
+                      32 29 0:53 / /scratch rw - gpfs scratch rw\n";
+        let servers = ["8:1", "0:52", "0:53"].map(|device| super::server_of(mounts, device));
+        assert_eq!(servers, [None, Some("files"), Some("scratch")]);
     }
 }

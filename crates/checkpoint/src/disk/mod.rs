@@ -22,6 +22,10 @@ pub trait Disk {
     fn list(&self) -> io::Result<Vec<String>>;
     /// How many bytes are free, and how many the disk has in all, if it says.
     fn space(&self) -> Option<(u64, u64)>;
+    /// A number that folders on one file system share, and no others, if it is known.
+    fn file_system(&self) -> Option<u64> {
+        None
+    }
     /// Makes an empty file to append to, in place of any of that name.
     fn create(&self, name: &str) -> io::Result<Self::File>;
     /// Adds bytes at the end of a file that was created and not yet synced.

@@ -80,6 +80,7 @@ struct Machine {
     session: u64,
     store: SocketAddr,
     domain: FailureDomain,
+    file_system: Option<u64>,
     packs: BTreeSet<PackId>,
     /// The latest replica confirmation that it has answered in this session.
     answered: ConfirmationId,
@@ -130,6 +131,7 @@ impl Inventory {
             session,
             store,
             domain: hello.domain.clone(),
+            file_system: hello.marks.file_system,
             packs,
             answered,
             verifications,

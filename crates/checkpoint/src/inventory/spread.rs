@@ -64,6 +64,10 @@ impl Inventory {
                 for entry in self.copies.entries(group) {
                     let count = entry.holders.len() as u32;
                     status.copies_min = Some(status.copies_min.map_or(count, |it| it.min(count)));
+                    let disks =
+                        entry.holders.iter().map(|it| self.machines[it].file_system.ok_or(it));
+                    let count = BTreeSet::from_iter(disks).len() as u32;
+                    status.disks_min = Some(status.disks_min.map_or(count, |it| it.min(count)));
                     let domains = entry.holders.iter().map(|it| self.domain(it));
                     status.fatal_losses.extend(CorrelatedLoss::taking_all(domains));
                 }

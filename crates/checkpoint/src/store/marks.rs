@@ -27,7 +27,11 @@ pub fn mark_folder(
         None => disk.create(&name(run)).map(|_| run)?,
     };
     let others = list(disk)?.into_iter().filter(|&(machine, _)| machine != ours);
-    Ok(FolderMarks { own, others: others.map(|(_, run)| run).collect() })
+    Ok(FolderMarks {
+        own,
+        others: others.map(|(_, run)| run).collect(),
+        file_system: disk.file_system(),
+    })
 }
 
 fn list(disk: &impl Disk) -> io::Result<Vec<(u64, Incarnation)>> {

@@ -82,6 +82,7 @@ fn to_json(status: &Status, rows: &[Row]) -> Value {
         "excluded": excluded.collect::<Vec<_>>(),
         "witnesses": status.witnesses,
         "copies_min": status.survival.copies_min,
+        "disks_min": status.survival.disks_min.min(status.survival.copies_min),
         "losses": losses.collect::<Vec<_>>(),
         "silent": status.silent,
         "waiting": waiting.collect::<Vec<_>>(),

@@ -170,3 +170,16 @@ fn as_on_a_terminal(command: &mut Command) -> &mut Command {
 fn first_entry(folder: &Path) -> Option<std::path::PathBuf> {
     Some(folder.read_dir().unwrap().next()?.unwrap().path())
 }
+
+#[test]
+fn the_status_does_not_claim_that_copies_on_one_disk_survive_two_losses() {
+    let cluster = small_cluster();
+    let lab = Lab(cluster.folder());
+    let _driver = lab.start(&format!("{} --name sea --checkpoint-every 1", crate::ENDLESS_JOB));
+    lab.await_event("sea", "checkpoint_saved");
+    let text = String::from_utf8(
+        stencil("status --cluster").arg(cluster.folder()).output().unwrap().stdout,
+    )
+    .unwrap();
+    assert!(text.contains("the loss of 1 disk can take") && !text.contains("survives"), "{text}");
+}

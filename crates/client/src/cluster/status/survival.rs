@@ -13,6 +13,8 @@ use super::Status;
 pub struct Survival {
     /// The fewest machines that hold any part of the saved work, if there is any.
     pub copies_min: Option<u32>,
+    /// The fewest file systems that do.
+    pub disks_min: Option<u32>,
     /// The loss of each zone, and of the preemptible machines if some are durable; and what an
     /// operator would be needed for after it, if anything.
     pub losses: BTreeMap<CorrelatedLoss, Vec<&'static str>>,
@@ -52,8 +54,8 @@ impl Survival {
             harms.into_iter().filter_map(|(is_so, harm)| is_so.then_some(harm)).collect()
         };
         let losses = losses.iter().map(|loss| (loss.clone(), harms(loss))).collect();
-        let CopyStatus { copies_min, unknown_jobs, failed_jobs, .. } = copies.clone();
-        Self { copies_min, losses, unknown_jobs, failed_jobs }
+        let CopyStatus { copies_min, disks_min, unknown_jobs, failed_jobs, .. } = copies.clone();
+        Self { copies_min, disks_min, losses, unknown_jobs, failed_jobs }
     }
 
     /// The same in sentences.
@@ -61,6 +63,10 @@ impl Survival {
         let mut remarks = Vec::from_iter(self.copies_min.map(|copies| match copies {
             0 => "A part of the saved work is on no connected machine.".to_owned(),
             1 => "A part of the saved work is on only one machine.".to_owned(),
+            _ if let Some(disks) = self.disks_min.filter(|&disks| disks < copies) => format!(
+                "Machines share a file system, so the loss of {} can take every copy of some saved work.",
+                count(disks, "disk")
+            ),
             _ => format!("Saved work survives the loss of any {}.", count(copies - 1, "machine")),
         }));
         let is_zone = |loss: &CorrelatedLoss| matches!(loss, CorrelatedLoss::Zone(_));
