@@ -14,8 +14,8 @@ use stencil_model::{
     Schema, Structure, Tile, Tiled, Topology, TopologyId,
 };
 
-/// The built-in kernel that fills the fields that it writes from the export whose folder is its
-/// configuration.
+/// The built-in kernel that fills the fields that it writes from an export. Its configuration is
+/// [`crate::client::Origin::loader_config`].
 pub const LOAD_KERNEL: &str = "load export";
 
 /// Everything in an export but the fields' data and the whole pages of its record.
@@ -80,6 +80,12 @@ impl Description {
     /// jobs it is of, which way its axes run, which tiles its loop had edited, or whose outputs it has.
     pub fn is_legacy(&self) -> bool {
         self.author.is_none()
+    }
+
+    /// Names the state that it holds. Only exports of one checkpoint of one run have the same name.
+    pub fn state_name(&self) -> String {
+        let id = self.id.map(|id| ExportId { serial: 0, ..id }.folder_name());
+        format!("{} {}", self.iteration, id.unwrap_or_default())
     }
 
     /// Whether the job came here by way of `other`, so that this export outranks that one.

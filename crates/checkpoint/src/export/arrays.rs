@@ -17,6 +17,7 @@ use stencil_protocol::export::{AxisDescription, Description, FieldDescription, L
 use stencil_zarr::{self as zarr, Region};
 
 use super::blocks::Blocks;
+use super::checksums::Checksums;
 use super::files::{check_length, data_length, mismatch, read, sync_folder, write_checked_with};
 use super::names::{array_name, counts_name};
 use super::stream::{Stream, slabs};
@@ -34,6 +35,8 @@ pub(super) struct Array<'a> {
     pub folder: PathBuf,
     /// Where the lengths of its lists are.
     pub counts_folder: PathBuf,
+    /// If set, each file that is read must be listed there.
+    pub checksums: Option<&'a Checksums>,
 }
 
 /// How an [`Array`] is divided.
@@ -50,6 +53,7 @@ impl<'a> Array<'a> {
             partitions: &description.graph.partitions,
             counts_folder: export.join(counts_name(description, &name)),
             folder: export.join(name),
+            checksums: None,
         }
     }
 
@@ -95,16 +99,22 @@ impl<'a> Array<'a> {
 
     /// Its geometry in a whole export.
     pub fn geometry(&self) -> Result<Geometry> {
-        if !(Self::is_list(self.field) && self.field.is_stored) || self.partitions.is_empty() {
+        let Some((zarr, path)) = self.counts() else {
             return self.geometry_with(&vec![0; self.partitions.len()]);
-        }
-        let (zarr, path) = by_partition(&self.counts_folder, self.partitions.len());
+        };
         let bytes = read_chunk(&zarr, &path)?;
+        self.checksums.map_or(Ok(()), |all| all.admit(&path, crc32c::crc32c(&bytes)))?;
         let counts: Vec<_> = bytes.as_chunks().0.iter().map(|&it| u64::from_le_bytes(it)).collect();
         match counts.iter().all(|&count| count < 1 << 36) {
             true => self.geometry_with(&counts),
             false => Err(damaged(&path, "it has an impossible length")),
         }
+    }
+
+    /// The array with the lengths of its lists, and that one's file, if it stores any lists.
+    fn counts(&self) -> Option<(zarr::Array, PathBuf)> {
+        (Self::is_list(self.field) && self.field.is_stored && !self.partitions.is_empty())
+            .then(|| by_partition(&self.counts_folder, self.partitions.len()))
     }
 
     /// The length of each partition's list, from the staged pieces.
@@ -242,7 +252,8 @@ impl<'a> Array<'a> {
             if part.is_empty() {
                 continue;
             }
-            let open = || Stream::of_file(&self.piece_path(&piece), self.bytes_in(&whole) as u64);
+            let open =
+                || Stream::of_file(&self.piece_path(&piece), self.bytes_in(&whole) as u64, None);
             let mut staged = begun.remove(&piece).map_or_else(open, Ok)?;
             let found = staged.read(&part, &whole, self.field.item_bytes())?;
             geometry.zarr.copy(&part, (&found, &part), (&mut items, slab));
@@ -254,12 +265,14 @@ impl<'a> Array<'a> {
         Ok(items)
     }
 
-    /// Checks that every chunk with data is there, at its full length.
-    pub fn check(&self) -> Result<()> {
+    /// Checks that every chunk with data is there, at its full length. Returns all the files that a resume reads.
+    pub fn check(&self) -> Result<Vec<PathBuf>> {
         let geometry = self.geometry()?;
-        self.stored_chunks(&geometry).try_for_each(|(chunk, region)| {
-            check_length(&self.chunk_path(&geometry, &chunk), self.bytes_in(&region) as u64)
-        })
+        let chunks = self.stored_chunks(&geometry).map(|(chunk, region)| {
+            let path = self.chunk_path(&geometry, &chunk);
+            check_length(&path, self.bytes_in(&region) as u64).map(|()| path)
+        });
+        self.counts().map(|(_, path)| Ok(path)).into_iter().chain(chunks).collect()
     }
 
     /// Reads the items of `wanted` into a buffer that has the layout `padded`. Items that lay in no
@@ -277,7 +290,7 @@ impl<'a> Array<'a> {
                 continue;
             }
             let (path, item_bytes) = (self.chunk_path(geometry, &chunk), self.field.item_bytes());
-            let mut file = Stream::of_file(&path, self.bytes_in(&covered) as u64)?;
+            let mut file = Stream::of_file(&path, self.bytes_in(&covered) as u64, self.checksums)?;
             for slab in slabs(&overlap, item_bytes) {
                 let items = file.read(&slab, &covered, item_bytes)?;
                 for piece in self.pieces_in(geometry, &slab) {

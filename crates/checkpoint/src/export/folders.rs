@@ -1,6 +1,6 @@
 //! An export's folder: finding it, checking it, and removing those that it replaces.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -9,6 +9,7 @@ use serde_json::value::RawValue;
 use stencil_protocol::export::{Contents, Description, ExportId};
 
 use super::arrays::Array;
+use super::checksums::{CHECKSUMS, Checksums};
 use super::files::*;
 use super::{ExportError, Result, damaged, unusable};
 
@@ -69,7 +70,7 @@ pub fn choose(folder: &Path, name: Option<&str>) -> Result<PathBuf> {
 }
 
 /// The description of a sealed export. If an earlier version wrote it, its folder gives it an id.
-fn describe(folder: &Path) -> Result<Description> {
+pub(super) fn describe(folder: &Path) -> Result<Description> {
     let mut description = read_description(&folder.join(DESCRIPTION))?;
     let named = id_of(folder).map(|id| ExportId { iteration: description.iteration, ..id });
     description.id = description.id.or(named);
@@ -90,16 +91,38 @@ fn exists(folder: &Path, file: &str) -> Result<bool> {
     }
 }
 
-/// Reads the small files of an export, and checks that the others are there.
+/// The list of a sealed export's files. Earlier releases wrote none.
+pub(super) fn read_checksums(
+    folder: &Path,
+    description: &Description,
+) -> Result<Option<Checksums>> {
+    let path = folder.join(DESCRIPTION);
+    let has_list =
+        exists(folder, CHECKSUMS)? || parts_of(&path, &read(&path)?)?.contains_key("checksums");
+    has_list.then(|| Checksums::read(folder, description)).transpose()
+}
+
+/// Reads the small files of a sealed export, and checks that all its files are there and are its own.
 pub(super) fn read_contents(folder: &Path, description: Description) -> Result<Contents> {
+    let (contents, files) = survey(folder, description)?;
+    if let Some(checksums) = read_checksums(folder, &contents.description)? {
+        files.iter().try_for_each(|path| checksums.admit_file(path))?;
+    }
+    Ok(contents)
+}
+
+/// Reads the small files of an export, checks that the others are there, and lists them all.
+pub(super) fn survey(folder: &Path, description: Description) -> Result<(Contents, Vec<PathBuf>)> {
+    let mut files = vec![folder.join(DRIVER_STATE), folder.join(DRIVER_SCALARS)];
     for index in 0..description.fields.len() {
-        Array::new(folder, &description, index).check()?;
+        files.extend(Array::new(folder, &description, index).check()?);
     }
     let mut record_tail = Bytes::new();
     if let Some(record) = &description.record {
         let page_bytes = u64::from(record.page_bytes);
         for number in record.pages_below(record.whole_pages()) {
             check_length(&page_path(folder, number), page_bytes)?;
+            files.push(page_path(folder, number));
         }
         let len = (record.bytes - record.whole_pages() * page_bytes) as usize;
         if len > 0 {
@@ -107,24 +130,29 @@ pub(super) fn read_contents(folder: &Path, description: Description) -> Result<C
             let page = read_checked(&path)?;
             let tail = page.get(..len).ok_or_else(|| damaged(&path, "it is too short"))?;
             record_tail = Bytes::copy_from_slice(tail);
+            files.push(path);
         }
     }
     let driver_state = read_checked(&folder.join(DRIVER_STATE))?.into();
     let driver_scalars = read_checked(&folder.join(DRIVER_SCALARS))?.into();
-    Ok(Contents { description, driver_state, driver_scalars, record_tail })
+    Ok((Contents { description, driver_state, driver_scalars, record_tail }, files))
 }
 
 /// The text of a description's file.
 pub(super) fn encode_description(description: &Description) -> String {
     let body = serde_json::to_string(description).expect("a description can be encoded");
     let checksum = crc32c::crc32c(body.as_bytes());
-    format!("{{\"format\": {FORMAT}, \"crc32c\": {checksum}, \"description\": {body}}}\n")
+    let head = format!("\"format\": {FORMAT}, \"checksums\": \"{CHECKSUMS}\"");
+    format!("{{{head}, \"crc32c\": {checksum}, \"description\": {body}}}\n")
+}
+
+fn parts_of<'a>(path: &Path, text: &'a [u8]) -> Result<BTreeMap<&'a str, &'a RawValue>> {
+    serde_json::from_slice(text).map_err(|why| damaged(path, why))
 }
 
 pub(super) fn read_description(path: &Path) -> Result<Description> {
     let text = read(path)?;
-    let parts: std::collections::BTreeMap<&str, &RawValue> =
-        serde_json::from_slice(&text).map_err(|why| damaged(path, why))?;
+    let parts = parts_of(path, &text)?;
     let part = |name| parts.get(name).map_or("", |raw| raw.get());
     match part("format").parse() {
         Ok(1..=FORMAT) => {}

@@ -9,10 +9,10 @@ use stencil_protocol::export::{Description, LOAD_KERNEL};
 use stencil_zarr::Region;
 
 use super::arrays::{Array, Geometry, Padded};
-use super::files::DESCRIPTION;
-use super::folders::{read_description, read_from};
+use super::checksums::Checksums;
+use super::folders::{describe, read_checksums, read_from};
 use super::meshed::{Places, numbers_of};
-use super::{Result, damaged};
+use super::{ExportError, Result, damaged};
 
 /// Fills each field that it writes from the array of the same name in an export. One that the
 /// exported job never wrote is cleared. For a field on a mesh, the launch reads its table of numbers.
@@ -21,11 +21,14 @@ use super::{Result, damaged};
 /// and by then the user may have removed the export.
 pub struct Loader {
     folder: PathBuf,
+    /// The [`Description::state_name`] of the export that the job was resumed from, if that is known.
+    state: Option<String>,
     opened: Mutex<Option<Arc<Opened>>>,
 }
 
 struct Opened {
     description: Description,
+    checksums: Option<Checksums>,
     /// By the field's place in the description.
     geometries: Vec<OnceLock<Geometry>>,
     /// Likewise, for the fields that number the rows of a mesh.
@@ -35,9 +38,11 @@ struct Opened {
 impl Loader {
     /// Adds the kernel, under the name [`LOAD_KERNEL`].
     pub fn register(registry: &mut Registry) {
-        registry.add_configured(LOAD_KERNEL, |folder| {
-            let folder = String::from_utf8_lossy(folder).into_owned().into();
-            Ok(Self { folder, opened: Mutex::default() })
+        registry.add_configured(LOAD_KERNEL, |config| {
+            let config = String::from_utf8_lossy(config);
+            let mut parts = config.split('\0').map(String::from);
+            let (folder, state) = (parts.next().unwrap_or_default().into(), parts.next());
+            Ok(Self { folder, state, opened: Mutex::default() })
         });
     }
 
@@ -46,19 +51,27 @@ impl Loader {
         if let Some(opened) = &*opened {
             return Ok(opened.clone());
         }
-        let description = read_description(&folder.join(DESCRIPTION))?;
+        let description = describe(folder)?;
+        if self.state.as_ref().is_some_and(|it| *it != description.state_name()) {
+            return Err(ExportError::Replaced(folder.to_owned()));
+        }
+        let checksums = read_checksums(folder, &description)?;
         let geometries = description.fields.iter().map(|_| OnceLock::new()).collect();
         let places = description.fields.iter().map(|_| OnceLock::new()).collect();
-        Ok(opened.insert(Arc::new(Opened { description, geometries, places })).clone())
+        Ok(opened.insert(Arc::new(Opened { description, checksums, geometries, places })).clone())
     }
 
     fn load(&self, folder: &Path, task: &mut Task<'_>) -> Result<()> {
-        let Opened { description, geometries, places } = &*self.open(folder)?;
+        let Opened { description, checksums, geometries, places } = &*self.open(folder)?;
+        let array_at = |index| Array {
+            checksums: checksums.as_ref(),
+            ..Array::new(folder, description, index)
+        };
         for (&field, buffer) in task.launch.writes.iter().zip(&mut *task.writes) {
             let name = &task.schema.field(field).name;
             let index = description.fields.iter().position(|field| field.name == *name);
             let index = index.ok_or_else(|| damaged(folder, format!("it lacks `{name}`")))?;
-            let array = Array::new(folder, description, index);
+            let array = array_at(index);
             if !array.field.is_stored {
                 *buffer = task.schema.initial(field, task.partition);
                 continue;
@@ -82,7 +95,7 @@ impl Loader {
                 let both = numbers_of(description, array.field).zip(task.reads.first());
                 let (theirs, ours) =
                     both.ok_or_else(|| damaged(folder, "it lacks a mesh's numbers"))?;
-                let read = || Places::read(&Array::new(folder, description, theirs));
+                let read = || Places::read(&array_at(theirs));
                 let numbers = &ours.as_slice()[..piece.rows(false)];
                 cached(&places[theirs], read)?.load((&array, geometry), numbers, buffer)?;
             } else if array.field.tiles.is_empty()

@@ -10,6 +10,7 @@
 
 mod arrays;
 mod blocks;
+mod checksums;
 mod files;
 mod folders;
 mod loader;
@@ -46,6 +47,8 @@ pub enum ExportError {
     NewerFormat(PathBuf, u32),
     #[error("cannot use {}: {}; every machine must reach the folder under this path", .0.display(), .1)]
     Unusable(PathBuf, String),
+    #[error("{} holds another export than when the job was resumed; put that one back, or resume again", .0.display())]
+    Replaced(PathBuf),
     #[error("cannot use this machine's store: {0}")]
     Store(#[from] crate::StoreError),
 }

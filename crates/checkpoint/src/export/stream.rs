@@ -8,6 +8,7 @@ use stencil_model::PartitionId;
 use stencil_protocol::PackId;
 use stencil_zarr::Region;
 
+use super::checksums::Checksums;
 use super::files::{blame, mismatch};
 use super::{Result, unusable};
 use crate::pack::{CHUNK_BYTES, Damage};
@@ -59,8 +60,8 @@ impl<'a> Stream<'a> {
         Ok(Self::new(data.start, data.end - data.start, Box::new(refill)))
     }
 
-    /// A file that should have `len` bytes, and then their checksum.
-    pub fn of_file(path: &Path, len: u64) -> Result<Self> {
+    /// A file that should have `len` bytes, and then their checksum, which any `listed` ones must include.
+    pub fn of_file(path: &Path, len: u64, listed: Option<&'a Checksums>) -> Result<Self> {
         let (path, file) = (path.to_owned(), File::open(path).map_err(|why| blame(path, why))?);
         let (mut left, mut sum) = (len, 0);
         let refill = move |block: &mut Vec<u8>| {
@@ -69,13 +70,18 @@ impl<'a> Stream<'a> {
             block.reserve(wanted as usize);
             let count =
                 (&file).take(wanted).read_to_end(block).map_err(|why| unusable(&path, why))?;
-            let is_sound = if left == 0 {
+            let is_at_end = left == 0;
+            let is_sound = if is_at_end {
                 std::mem::take(block) == u32::to_le_bytes(sum)
             } else {
                 (left, sum) = (left - count as u64, crc32c::crc32c_append(sum, block));
                 count > 0
             };
-            if is_sound { Ok(()) } else { Err(mismatch(&path)) }
+            match listed.filter(|_| is_at_end) {
+                _ if !is_sound => Err(mismatch(&path)),
+                Some(listed) => listed.admit(&path, sum),
+                None => Ok(()),
+            }
         };
         Ok(Self::new(0, len, Box::new(refill)))
     }

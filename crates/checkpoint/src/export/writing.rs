@@ -10,6 +10,7 @@ use stencil_protocol::export::{Contents, Description};
 use stencil_protocol::node::{FromNode, StoreRequest, StoreRequestId};
 
 use super::arrays::Array;
+use super::checksums::Checksums;
 use super::files::{self, DESCRIPTION, DRAFT, page_path, sync_folder, write_checked, write_whole};
 use super::folders::{self, is_sealed};
 use super::stream::Stream;
@@ -102,7 +103,9 @@ fn seal(folder: &Path) -> Result<()> {
     let description = folders::read_description(&folder.join(DRAFT))?;
     metadata::write(folder, &description)?;
     // This is the check that a resume makes. It also finds a folder that the machines do not share.
-    let description = folders::read_contents(folder, description)?.description;
+    let (Contents { description, .. }, files) = folders::survey(folder, description)?;
+    Checksums::write(folder, &description, &files)?;
+    sync_folder(&folder.join("stencil"))?;
     sync_folder(folder)?;
     // This fails if the removal of the folder has begun, which takes the draft first.
     let sealed = fs::rename(folder.join(DRAFT), folder.join(DESCRIPTION));

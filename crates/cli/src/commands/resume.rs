@@ -123,7 +123,7 @@ pub(super) fn find_origin(from: &Path, name: Option<&str>) -> Result<Origin> {
     // Without any slash at its end, so that each folder has one name.
     let named = PathBuf::from_iter(&std::path::absolute(from).map_err(Error::bad_input)?);
     let (folder, contents) = export::find(&named, name).map_err(Error::bad_input)?;
-    Ok(Origin { folder: utf8(&folder)?, named: utf8(&named)?, contents })
+    Ok(Origin { folder: utf8(&folder)?, named: utf8(&named)?, contents, is_pinned: true })
 }
 
 /// Waits until the export's record has been read. A damaged record fails the job, and a driver that

@@ -499,7 +499,7 @@ impl Job {
         let new = import.new_partitions(&self.structure).filter(|_| !compared.is_retiled);
         statements.append(&mut import.derived);
         import.set_loaded();
-        let (name, config) = (LOAD_KERNEL.into(), origin.folder.clone().into());
+        let (name, config) = (LOAD_KERNEL.into(), origin.loader_config().into());
         let spec = KernelSpec { name, source: KernelSource::Builtin, config };
         let kernel = self.declare_kernel(spec).inspect_err(|_| self.detach())?.id();
         let mut body = Body::default();

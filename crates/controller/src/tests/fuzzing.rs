@@ -61,6 +61,7 @@ fn take(step: Step, world: &mut World, driver: &mut Driver) {
         Step::Iterate(count) => driver.iterate(world, u64::from(count % 16)),
         Step::Resume(contents) => {
             let origin = Box::new(stencil_protocol::client::Origin {
+                is_pinned: true,
                 folder: "/export".into(),
                 named: "/export".into(),
                 contents: *contents,

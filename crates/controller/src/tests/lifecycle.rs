@@ -29,7 +29,8 @@ fn contents(world: &World) -> Contents {
 }
 
 fn resume(world: &mut World, name: &str, contents: Contents) -> Result<(), String> {
-    let origin = Box::new(Origin { folder: "/x/1".into(), named: "/x".into(), contents });
+    let origin =
+        Box::new(Origin { folder: "/x/1".into(), named: "/x".into(), contents, is_pinned: true });
     world.order(|key| Request::Resume { key, spec: spec(name), origin, driver: None })
 }
 

@@ -162,6 +162,20 @@ pub struct Origin {
     pub named: String,
     /// What it holds.
     pub contents: Contents,
+    /// Whether workers must find this very export there. An earlier format's job has not told them to,
+    /// and a driver that is run again must repeat what it did tell them.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    pub is_pinned: bool,
+}
+
+impl Origin {
+    /// The configuration of the kernel that loads it: its folder, a NUL, and the name of its state.
+    pub fn loader_config(&self) -> String {
+        match self.is_pinned {
+            true => format!("{}\0{}", self.folder, self.contents.description.state_name()),
+            false => self.folder.clone(),
+        }
+    }
 }
 
 /// From a job's driver.
