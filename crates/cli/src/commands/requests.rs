@@ -60,7 +60,7 @@ impl KeyArg {
 
 /// A request that the cluster has applied. Whatever goes wrong afterwards is no refusal.
 pub(crate) struct Accepted {
-    key: RetryKey,
+    pub key: RetryKey,
     /// The key, as the user gives it.
     name: String,
 }

@@ -3,6 +3,7 @@
 use std::path::{Component, Path, PathBuf};
 
 use stencil_client::{Cluster, job_spec};
+use stencil_protocol::client::RetryKey;
 use stencil_protocol::node::Driver;
 
 use super::requests::KeyArg;
@@ -93,12 +94,12 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     };
     let text = format!("Submitted {name}. Follow it with `stencil wait` or `stencil logs`.");
     accepted.report(context, &text);
-    if args.wait { wait(&cluster, &name, context) } else { Ok(()) }
+    if args.wait { wait(&cluster, &name, accepted.key, context) } else { Ok(()) }
 }
 
 /// Follows the job. Its submission has been applied, so no error may pass for a refusal of that.
-fn wait(cluster: &Cluster, name: &str, context: &Context) -> Result<()> {
-    wait::follow(cluster, name, context).map_err(|error| match error {
+fn wait(cluster: &Cluster, name: &str, key: RetryKey, context: &Context) -> Result<()> {
+    wait::follow(cluster, name, Some(key), context).map_err(|error| match error {
         stencil_client::Error::Failed(failure) => Error::failed(failure),
         error if matches!(error.exit(), Exit::Refused | Exit::BadInput) => Error::unknown(format!(
             "{name} was submitted, but its end is unknown ({error}); follow it with `stencil wait`"

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use stencil_client::bar::Bar;
 use stencil_client::words::count;
 use stencil_client::{Cluster, Error};
-use stencil_protocol::client::Refusal;
+use stencil_protocol::client::{Refusal, RetryKey};
 use stencil_protocol::status::{Event, EventKind};
 
 use super::events::{to_json, to_text};
@@ -20,7 +20,7 @@ pub(crate) fn run(cluster: &Cluster, name: &str, context: &Context) -> Result<()
     let (began, mut has_answer, mut has_warned) = (Instant::now(), false, false);
     loop {
         // Once it has found the job, it waits for a leader by itself.
-        let error = match follow(cluster, name, context) {
+        let error = match follow(cluster, name, None, context) {
             Err(error @ (Error::Refused(Refusal::NotLeader(_)) | Error::Unreachable(_))) => error,
             outcome => return Ok(outcome?),
         };
@@ -36,6 +36,7 @@ pub(crate) fn run(cluster: &Cluster, name: &str, context: &Context) -> Result<()
 pub(super) fn follow(
     cluster: &Cluster,
     name: &str,
+    submission: Option<RetryKey>,
     context: &Context,
 ) -> stencil_client::Result<()> {
     let expected = || {
@@ -44,7 +45,7 @@ pub(super) fn follow(
         Some(jobs.max_by_key(|job| job.id)?.iterations?.0)
     };
     let (bar, mut next_look, mut last) = (Bar::new(name), Instant::now(), None);
-    let outcome = cluster.wait(name, |event| {
+    let outcome = cluster.wait_for(name, submission, |event| {
         match event.kind {
             EventKind::Committed => {
                 if Instant::now() >= next_look {

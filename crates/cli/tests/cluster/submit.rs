@@ -115,3 +115,17 @@ fn requests_are_applied_once_under_their_keys() {
     lab.ask("cancel j");
     assert_eq!(lab.ask("jobs")[0]["state"], "cancelled");
 }
+
+#[test]
+fn a_repeated_submission_reports_its_own_job_although_another_has_taken_the_name() {
+    let cluster = small_cluster();
+    let submit = |key: &str, command: &str| {
+        Lab(cluster.folder()).command(&format!("submit --name j --wait --key {key} -- {command}"))
+    };
+    let code = |mut command: std::process::Command| command.output().unwrap().status.code();
+    let short = format!("stencil {}", crate::SHORT_JOB);
+    for _ in 0..2 {
+        assert_eq!(code(submit("first", "false")), Some(1));
+        assert_eq!(code(submit("second", &short)), Some(0));
+    }
+}

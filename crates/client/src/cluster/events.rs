@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stencil_net::Connection;
 use stencil_protocol::JobId;
-use stencil_protocol::client::{Refusal, Reply, Request};
+use stencil_protocol::client::{Refusal, Reply, Request, RetryKey};
 use stencil_protocol::status::{Event, EventKind};
 
 use super::{Cluster, unexpected};
@@ -20,6 +20,8 @@ pub struct Events {
     cluster: Cluster,
     name: String,
     follow: bool,
+    /// If set, the job is the one that this request made, whichever has its name by now.
+    pub(super) submission: Option<RetryKey>,
     job: Option<JobId>,
     next_index: u64,
     ready: VecDeque<Event>,
@@ -33,6 +35,7 @@ impl Events {
             cluster,
             name: name.to_owned(),
             follow,
+            submission: None,
             job: None,
             next_index: 0,
             ready: VecDeque::new(),
@@ -87,7 +90,11 @@ impl Events {
         }
         let (name, from, follow) = (self.name.clone(), self.next_index, self.follow);
         let timeout = self.job.is_none().then_some(self.cluster.timeout);
-        let answer = self.cluster.ask(Request::Events { name, from, follow }, false, timeout)?;
+        let request = match self.submission {
+            Some(submission) => Request::FollowSubmission { submission, name, from },
+            None => Request::Events { name, from, follow },
+        };
+        let answer = self.cluster.ask(request, false, timeout)?;
         self.connection = Some(answer.1);
         Ok(answer.0)
     }

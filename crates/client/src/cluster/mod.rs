@@ -237,8 +237,19 @@ impl Cluster {
 
     /// Shows `on_event` each event of the job `name` until it ends. Fails unless it finished, and
     /// its driver, if that was submitted, then exited successfully.
-    pub fn wait(&self, name: &str, mut on_event: impl FnMut(&Event)) -> Result<()> {
+    pub fn wait(&self, name: &str, on_event: impl FnMut(&Event)) -> Result<()> {
+        self.wait_for(name, None, on_event)
+    }
+
+    /// The same for the job of the `submission` with this key, if one is given. A later job may have its name.
+    pub fn wait_for(
+        &self,
+        name: &str,
+        submission: Option<RetryKey>,
+        mut on_event: impl FnMut(&Event),
+    ) -> Result<()> {
         let mut events = self.events(name, true);
+        events.submission = submission;
         let mut failure = None;
         for event in &mut events {
             let event = event?;

@@ -13,6 +13,7 @@ const KEYS_MAX: usize = 1 << 16;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Answer {
     Accepted,
+    /// It was accepted, and has made this job or given it a driver.
     Opened(JobId),
     Refused(Refusal),
 }
@@ -29,6 +30,10 @@ impl Keys {
     pub fn get(&self, key: RetryKey, digest: RequestDigest) -> Option<Answer> {
         let (first, answer) = self.answers.get(&key)?;
         Some(if *first == digest { answer.clone() } else { Answer::Refused(Refusal::KeyTaken) })
+    }
+
+    pub fn job(&self, key: RetryKey) -> Option<JobId> {
+        if let (_, Answer::Opened(job)) = self.answers.get(&key)? { Some(*job) } else { None }
     }
 
     pub fn insert(&mut self, key: RetryKey, digest: RequestDigest, answer: Answer) {

@@ -17,6 +17,11 @@ impl State {
         self.keys.get(key, digest)
     }
 
+    /// The job of the submission that was accepted under this key, unless either is forgotten.
+    pub(crate) fn submitted_under(&self, key: RetryKey) -> Option<&Job> {
+        self.job(self.keys.job(key)?)
+    }
+
     /// The job that a driver has opened, if it is still that driver's. It may have ended.
     pub(crate) fn claimed(&self, claim: &Claim) -> Result<&Job, Refusal> {
         match self.job(claim.job) {
@@ -98,6 +103,7 @@ impl State {
                     Err(_) => self.create(Job::new(self.next_job, spec.clone(), cx))?,
                 };
                 self.change_job(id, cx, |job, _| job.submit(spec, driver));
+                return Ok(Some(Answer::Opened(id)));
             }
             Request::Cancel(_, name) => match self.live_job(&name).map(|job| job.id) {
                 Ok(id) => self.change_job(id, cx, |job, cx| job.end(Outcome::Cancelled, cx)),
@@ -129,7 +135,7 @@ impl State {
             }
             Request::Resume { spec, origin, driver, .. } => {
                 check_spec(&spec)?;
-                self.resume(key, spec, *origin, driver, cx)?;
+                return Ok(Some(Answer::Opened(self.resume(key, spec, *origin, driver, cx)?)));
             }
             _ => {} // A leader logs no other kind.
         }
@@ -144,7 +150,7 @@ impl State {
         origin: Origin,
         driver: Option<Driver>,
         cx: &mut Applying,
-    ) -> Result<(), Refusal> {
+    ) -> Result<JobId, Refusal> {
         let id = match self.live_job(&spec.name) {
             Err(_) => self.create(Job::resumed(self.next_job, spec.clone(), origin, cx)?)?,
             // A driver that is run again asks again, and just carries on.
@@ -170,7 +176,7 @@ impl State {
                 job.submit(spec, driver);
             }
         });
-        Ok(())
+        Ok(id)
     }
 
     /// A submitted driver may be slow to start, or be started by a deposed leader. It must not

@@ -114,6 +114,8 @@ pub enum Request {
     /// The files that a new driver of the named job must leave alone: none if the job has ended, unless
     /// that driver only repeats the job. Answered by `Results`.
     Results { name: String, is_repeated: bool },
+    /// Like `Events` with `follow`, for the job that was submitted under this key. The name is for a refusal to quote.
+    FollowSubmission { submission: RetryKey, name: String, from: u64 },
 }
 
 impl Request {

@@ -5,7 +5,7 @@ use stencil_protocol::client::{Claim, FromDriver, Refusal, Reply, Request, Retry
 use crate::leader::cluster::judge::judge;
 use crate::leader::observe::why::own_reason;
 use crate::leader::{Leader, bare_status};
-use crate::state::Answer;
+use crate::state::{Answer, Job};
 use crate::{ConnId, State, Ticket};
 
 impl Leader {
@@ -121,18 +121,13 @@ impl Leader {
                 Some(Reply::Logs(entries.unwrap_or_default()))
             }
             Request::Events { name, from, follow } => {
-                let job = named(name)?;
-                let events = Reply::Events(job.id, job.events.since(from));
-                if !follow {
-                    return Ok(Some(events));
-                }
-                out.reply(conn, events);
-                if !self.members.is_empty() {
-                    out.reply(conn, Reply::Controllers(self.members.clone()));
-                }
-                self.requests.follow(conn, job.id, from.max(job.events.next()));
-                self.jobs.touch(job.id);
-                None
+                self.serve_events(conn, named(name)?, from, follow)
+            }
+            Request::FollowSubmission { submission, name, from } => {
+                let job = state.submitted_under(submission).ok_or(Refusal::Invalid(format!(
+                    "the cluster no longer knows which job called `{name}` that request made"
+                )))?;
+                self.serve_events(conn, job, from, true)
             }
             Request::Reconnect(claim) => {
                 let job = state.claimed(&claim)?;
@@ -147,6 +142,20 @@ impl Leader {
             }
             _ => None,
         })
+    }
+
+    fn serve_events(&mut self, conn: ConnId, job: &Job, from: u64, follow: bool) -> Option<Reply> {
+        let events = Reply::Events(job.id, job.events.since(from));
+        if !follow {
+            return Some(events);
+        }
+        self.out.reply(conn, events);
+        if !self.members.is_empty() {
+            self.out.reply(conn, Reply::Controllers(self.members.clone()));
+        }
+        self.requests.follow(conn, job.id, from.max(job.events.next()));
+        self.jobs.touch(job.id);
+        None
     }
 
     /// Repeats the log's answer to a request with a key, or proposes the request if there is none.
