@@ -123,14 +123,21 @@ fn targets(pack: PackId, count: usize, inventory: &Inventory, now_ms: u64) -> Ve
     chosen
 }
 
-/// The leader's side of reading one page back. It asks each holder in turn.
+/// The leader's side of reading one driver's pages back. It asks each holder in turn, and those that
+/// have left a page unanswered last.
 #[derive(Debug, Default)]
 pub struct PageReader {
-    attempts: usize,
-    not_before_ms: u64,
+    /// Who has been asked for the present page, and until when it may answer.
+    asked: Option<(MachineName, u64)>,
+    misses: BTreeMap<MachineName, u32>,
 }
 
 impl PageReader {
+    /// Call it when another page is wanted.
+    pub fn begin_page(&mut self) {
+        self.asked = None;
+    }
+
     /// The next order, if one is due and some connected machine holds the page.
     pub fn poll(
         &mut self,
@@ -138,12 +145,12 @@ impl PageReader {
         inventory: &Inventory,
         now_ms: u64,
     ) -> Option<(MachineName, ToNode)> {
-        let holders = inventory.holders(pack).count();
-        if holders == 0 || now_ms < self.not_before_ms {
-            return None;
+        if let Some((late, _)) = self.asked.take_if(|(_, until_ms)| *until_ms <= now_ms) {
+            *self.misses.entry(late).or_default() += 1;
         }
-        let holder = inventory.holders(pack).nth(self.attempts % holders)?;
-        (self.attempts, self.not_before_ms) = (self.attempts + 1, now_ms + READ_TIMEOUT_MS);
+        let holders = inventory.holders(pack).filter(|_| self.asked.is_none());
+        let holder = holders.min_by_key(|&name| self.misses.get(name))?;
+        self.asked = Some((holder.clone(), now_ms + READ_TIMEOUT_MS));
         Some((holder.clone(), store_request(pack, StoreRequest::ReadPage(pack))))
     }
 }

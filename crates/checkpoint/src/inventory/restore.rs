@@ -84,11 +84,12 @@ impl Inventory {
             }
         };
         names.rotate_left(first);
-        let mut holders: Vec<_> = names.iter().map(|&name| self.machines[name].store).collect();
         let read = |part: &[PartitionId]| {
-            let read = PackRead { pack, partitions: part.to_vec(), holders: holders.clone() };
-            holders.rotate_left(own.is_none().into());
-            read
+            let mut in_turn = names.clone();
+            in_turn.sort_by_key(|name| self.is_stalled(name));
+            names.rotate_left(own.is_none().into());
+            let holders = in_turn.into_iter().map(|name| self.machines[name].store).collect();
+            PackRead { pack, partitions: part.to_vec(), holders }
         };
         wanted.chunks(wanted.len().div_ceil(parts)).map(read).collect()
     }

@@ -6,6 +6,7 @@ mod inventory;
 mod manifest;
 mod packs;
 mod schedule;
+mod slow_disks;
 mod spread;
 mod store;
 mod transfer;

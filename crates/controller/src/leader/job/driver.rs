@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use stencil_checkpoint::Inventory;
+use stencil_checkpoint::pages::PageReader;
 use stencil_model::{Iteration, Statement, StatementId, ValueId};
 use stencil_protocol::client::*;
 use stencil_protocol::status::ScriptState;
@@ -42,6 +43,7 @@ struct Session {
     key: RetryKey,
     fetch: Option<Fetching>,
     reading: Option<Reading>,
+    page_reader: PageReader,
     /// The value for which the driver last said that it waits.
     awaited: Option<ValueId>,
     /// How many statements the driver last said that a checkpoint must hold.
@@ -221,6 +223,7 @@ impl Driver {
             FromDriver::Fetch(fetch) => session.fetch = Some(Fetching::new(session.conn, fetch)),
             FromDriver::Taken(parts) => session.fetch.iter_mut().for_each(|f| f.on_taken(parts)),
             FromDriver::ReadRecord(offset) => {
+                session.page_reader.begin_page();
                 session.reading = Some(Reading::new(session.conn, offset, now_ms));
             }
             FromDriver::Fail(why) => {
@@ -274,13 +277,13 @@ impl Driver {
         now: Clock,
         out: &mut Output,
     ) -> Option<&'static str> {
-        let Session { reading, key, .. } = self.session.as_mut()?;
+        let Session { reading, page_reader, key, .. } = self.session.as_mut()?;
         if reading.is_some() && job.outcome() == Some(&Outcome::Finished) && !job.keeps_record() {
             let key = *key;
             self.turn_away(key, Refusal::Ended(job.spec.name.clone()), out);
             return None;
         }
-        reading.take_if(|reading| reading.poll(job, inventory, registry, now, out));
+        reading.take_if(|reading| reading.poll(job, page_reader, inventory, registry, now, out));
         reading.as_ref()?.is_stuck(now).then_some(
             "the driver waits for a part of the job's record that no connected machine has; bring back \
              the machines that are away. If their disks are lost, this job cannot be continued: resume \

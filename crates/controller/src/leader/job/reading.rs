@@ -16,18 +16,18 @@ pub struct Reading {
     offset: u64,
     /// When its page was last known to be somewhere, or not to exist yet.
     reachable_ms: u64,
-    reader: PageReader,
 }
 
 impl Reading {
     pub fn new(conn: ConnId, offset: u64, now_ms: u64) -> Self {
-        Self { conn, offset, reachable_ms: now_ms, reader: PageReader::default() }
+        Self { conn, offset, reachable_ms: now_ms }
     }
 
     /// Answers it from the controllers' own pages, or else asks a store. Says if it is answered.
     pub fn poll(
         &mut self,
         job: &Job,
+        reader: &mut PageReader,
         inventory: &Inventory,
         registry: &Registry,
         now: Clock,
@@ -44,7 +44,7 @@ impl Reading {
         {
             // The driver is fetching this answer again.
             self.reachable_ms = now.ms;
-        } else if let Some(order) = self.reader.poll(self.page(job), inventory, now.ms) {
+        } else if let Some(order) = reader.poll(self.page(job), inventory, now.ms) {
             self.reachable_ms = now.ms;
             registry.tell_nodes(out, [order]);
         }
