@@ -70,6 +70,8 @@ pub struct Inventory {
     /// The latest.
     confirmation: ConfirmationId,
     repairs: BTreeMap<PackId, Repair>,
+    /// Whether the last reconciliation left repairs for later, since too many were under way.
+    has_waiting_repairs: bool,
     /// How often each machine has failed to repair each pack.
     failed_repairs: BTreeMap<PackId, BTreeMap<MachineName, u32>>,
     repaired: BTreeSet<(PackId, MachineName)>,

@@ -17,6 +17,9 @@ use crate::{COPIES, Copysets, Manifest};
 const REPAIRS_MAX: usize = 256;
 const REPAIRS_PER_TARGET_MAX: usize = 4;
 const EVACUATIONS_PER_TARGET_MAX: usize = 16;
+/// A target may have more repairs than that, up to so many, while together they are this small.
+const SMALL_REPAIRS_PER_TARGET_MAX: usize = 16;
+const SMALL_REPAIRS_BYTES_MAX: u64 = 32 << 20;
 const RETRY_MS: u64 = 1_000;
 
 /// What committed state says about a job that packs belong to.
@@ -47,7 +50,7 @@ impl Inventory {
         now_ms: u64,
         owner: impl Fn(JobId) -> Owner<'a>,
     ) -> Vec<(MachineName, ToNode)> {
-        self.now_ms = now_ms;
+        (self.now_ms, self.has_waiting_repairs) = (now_ms, false);
         let kept = self.kept.clone();
         let mut orders =
             self.collect_garbage(|group @ (job, checkpoint, field)| match owner(job) {
@@ -61,6 +64,15 @@ impl Inventory {
         self.review_spread();
         orders.extend(self.start_repairs(owner));
         orders
+    }
+
+    /// Whether all repairs have ended, while others waited for their turn. Then reconcile again at once.
+    pub fn is_ready_for_more_repairs(&self) -> bool {
+        self.has_waiting_repairs && self.repairs.is_empty()
+    }
+
+    fn bytes_of(&self, pack: PackId) -> u64 {
+        self.copies.get(pack).map_or(0, |entry| entry.bytes)
     }
 
     /// Keeps these packs from being deleted, in place of those of the last call.
@@ -164,19 +176,33 @@ impl Inventory {
         }
         let Some(ring) = self.ring() else { return Vec::new() };
         due.sort_by_key(|&(pack, _)| self.copies.get(pack).map(|entry| entry.holders.len()));
-        let (mut orders, mut busy) = (Vec::new(), BTreeMap::<_, usize>::new());
-        for target in self.repairs.values().filter_map(|repair| repair.target.clone()) {
-            *busy.entry(target).or_default() += 1;
+        let (mut orders, mut busy) = (Vec::new(), BTreeMap::<_, Vec<u64>>::new());
+        for (&pack, repair) in &self.repairs {
+            repair
+                .target
+                .iter()
+                .for_each(|it| busy.entry(it.clone()).or_default().push(self.bytes_of(pack)));
         }
         for (pack, manifest) in due {
             let busy_max = match evacuated.contains(&pack) {
                 true => EVACUATIONS_PER_TARGET_MAX,
                 false if self.repairs.len() < REPAIRS_MAX => REPAIRS_PER_TARGET_MAX,
-                false => continue,
+                false => {
+                    self.has_waiting_repairs = true;
+                    continue;
+                }
             };
-            let has_room = |name: &MachineName| busy.get(name).is_none_or(|it| *it < busy_max);
+            let bytes = self.bytes_of(pack);
+            let has_room = |name: &MachineName| {
+                busy.get(name).is_none_or(|sizes| {
+                    let total = sizes.iter().copied().fold(bytes, u64::saturating_add);
+                    sizes.len() < busy_max
+                        || (sizes.len() < SMALL_REPAIRS_PER_TARGET_MAX
+                            && total <= SMALL_REPAIRS_BYTES_MAX)
+                })
+            };
             if let Some(order) = self.start_repair(pack, manifest, &ring, has_room) {
-                *busy.entry(order.0.clone()).or_default() += 1;
+                busy.entry(order.0.clone()).or_default().push(bytes);
                 orders.push(order);
             }
         }
@@ -239,6 +265,7 @@ impl Inventory {
             || (self.is_stalled(&target) && self.is_replicated(pack))
             || (!self.answers(&threat, &target) && !self.is_short_without_stalled(pack));
         if is_useless || !has_room(&target) {
+            self.has_waiting_repairs |= !is_useless;
             return None;
         }
         let mut sources: Vec<_> = entry.holders.iter().collect();

@@ -329,3 +329,16 @@ fn a_long_history_never_leaves_a_job_that_has_saved_to_depend_on_one_machine() {
         }
     }
 }
+
+#[test]
+fn many_small_packs_are_rebuilt_without_waiting_for_heartbeats() {
+    let (mut world, mut driver) = running(3, |spec| spec.record_page_bytes = 64);
+    while world.machines[0].packs.len() < 400 {
+        driver.run(&mut world, 100);
+        world.run_store_requests();
+    }
+    let held = std::mem::take(&mut world.machines[0].packs).len();
+    world.fail_over();
+    world.run(6000);
+    assert!(world.machines[0].packs.len() + 20 > held, "{}", world.machines[0].packs.len());
+}
