@@ -91,7 +91,7 @@ impl std::fmt::Display for DrainState {
             Self::Copying => "draining: its copies are being made again on other machines",
             Self::NoRoom => {
                 "idle, but not safe to remove: fewer than three other machines can take its copies; \
-                 add a machine, or export first"
+                 add a machine, make room on a full disk, or export first"
             }
         })
     }

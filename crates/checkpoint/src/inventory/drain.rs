@@ -56,11 +56,22 @@ impl Inventory {
         packs.filter(|&pack| self.is_short_without_drained(pack, wanted)).collect()
     }
 
-    /// Whether enough machines that are not drained are connected to take this machine's copies.
+    /// Whether enough machines that are not drained have, or can take, each of this machine's copies.
     pub fn can_evacuate<'a>(&self, name: &MachineName, owner: impl Fn(JobId) -> Owner<'a>) -> bool {
-        let others = self.staying().count();
-        others >= self.copies_possible()
-            && self.packs_on(name).all(|pack| self.copies_wanted(pack, &owner) <= others)
+        let takers = self.takers().count();
+        let others =
+            |pack| takers + self.staying_holders(pack).filter(|it| !self.is_taker(it)).count();
+        self.staying().count() >= self.copies_possible()
+            && self.packs_on(name).all(|pack| self.copies_wanted(pack, &owner) <= others(pack))
+    }
+
+    /// The machines that stay, unless their disks have shown that they take no copies.
+    pub fn takers(&self) -> impl Iterator<Item = &MachineName> {
+        self.staying().filter(|name| self.is_taker(name))
+    }
+
+    fn is_taker(&self, name: &MachineName) -> bool {
+        self.is_prompt(name) || self.may_take_copies(name)
     }
 
     /// A cluster of two machines may shrink to one.

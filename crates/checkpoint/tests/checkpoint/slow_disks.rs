@@ -1,7 +1,10 @@
 //! Waits that one hung, empty or full disk must not cause.
 
+use stencil_checkpoint::Owner;
 use stencil_checkpoint::pages::PageReader;
+use stencil_protocol::node::{FromNode, StoreOrder, ToNode};
 
+use crate::machine;
 use crate::world::{World, number};
 
 #[test]
@@ -16,4 +19,26 @@ fn a_hung_holder_delays_only_the_first_page_of_a_record() {
         }
     }
     assert_eq!(world.now_ms, 1000);
+}
+
+#[test]
+fn a_drain_has_no_room_if_the_third_machines_disk_is_full() {
+    let mut world = World::new(4);
+    world.save(&[0]);
+    world.inventory.set_drained(&machine(0), true);
+    let has_room =
+        |world: &World| world.inventory.can_evacuate(&machine(0), |_| Owner::Live(&world.manifest));
+    assert!(has_room(&world));
+    for _ in 0..20 {
+        for (name, order) in world.reconcile(1000) {
+            let ToNode::Store(StoreOrder::Copy(pack, _)) = order else { continue };
+            match number(&name) {
+                3 => world.tell(3, &FromNode::NotStored(pack, "full".into())),
+                other => world.store(other, pack),
+            }
+        }
+    }
+    assert!(!has_room(&world));
+    world.settle(1000);
+    assert!(has_room(&world));
 }

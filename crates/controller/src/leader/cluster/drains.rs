@@ -99,7 +99,8 @@ impl Drains {
         let is_moving =
             |job: &Job| job.allocation.has_ranks_on(machine) && !stuck.contains(&job.id);
         let is_needed = state.live.values().any(is_moving)
-            || inventory.relies_on(machine, staying, |id| state.owner(id))
+            || inventory
+                .relies_on(machine, inventory.takers().take(COPIES).count(), |id| state.owner(id))
             || (staying == COPIES && self.is_saving(state, machine));
         now.has_heard_all() && (staying == 0 || !is_needed)
     }
