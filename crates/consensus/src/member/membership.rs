@@ -50,9 +50,7 @@ pub(crate) async fn replace_voter(
     if !is_seated {
         change(raft, ChangeMembers::SetNodes([(id, seat)].into())).await?;
     }
-    if !catches_up(raft, id, timeout).await {
-        return Err(ReplaceError::CatchingUp(address.into()));
-    }
+    await_catching_up(raft, (id, address), timeout).await?;
     voters.remove(&leaving);
     voters.insert(id);
     change(raft, ChangeMembers::ReplaceAllVoters(voters)).await?;
@@ -73,12 +71,19 @@ async fn change(raft: &Raft, edit: ChangeMembers<MemberId, Seat>) -> Result<(), 
     waited.map(drop).map_err(|_| ReplaceError::NotLeading)
 }
 
-/// Whether `learner` gets everything that is in the log now within `timeout`.
-async fn catches_up(raft: &Raft, learner: MemberId, timeout: Duration) -> bool {
+/// Waits up to `timeout` until `learner` has everything that is in the log now.
+async fn await_catching_up(
+    raft: &Raft,
+    (learner, address): (MemberId, &str),
+    timeout: Duration,
+) -> Result<(), ReplaceError> {
     let goal = metrics(raft).last_log_index;
     let reached = |metrics: &Metrics| {
         let matched = metrics.replication.as_ref().and_then(|all| all.get(&learner));
         matched.is_some_and(|matched| matched.index() >= goal)
     };
-    raft.wait(Some(timeout)).metrics(reached, "a learner").await.is_ok()
+    let is_over = |metrics: &Metrics| reached(metrics) || !metrics.state.is_leader();
+    let last = raft.wait(Some(timeout)).metrics(is_over, "a learner").await;
+    let last = last.map_err(|_| ReplaceError::CatchingUp(address.into()))?;
+    reached(&last).then_some(()).ok_or(ReplaceError::NotLeading)
 }

@@ -153,3 +153,40 @@ async fn members_whose_syncs_take_seconds_still_elect_a_leader() {
     cluster.stop(cluster.leader().await).await;
     assert!(cluster.has(cluster.leader().await, last));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replacement_ends_when_its_leader_is_deposed_while_the_successor_copies_the_log() {
+    let mut cluster = Cluster::running(3).await;
+    let new = cluster.add_slot().await;
+    let address = cluster.address(new);
+    let outcome = loop {
+        let leader = cluster.leader().await;
+        let (log, old) = (cluster.log(leader), cluster.address((leader + 1) % 3));
+        // Nothing runs at the new address, so it never catches up.
+        let timeout = std::time::Duration::from_secs(60);
+        let replacing = crate::member::membership::replace_voter(
+            &log.member,
+            (7.into(), &address),
+            &old,
+            timeout,
+        );
+        let mut replacing = std::pin::pin!(replacing);
+        let has_learner = || cluster.members(leader).nodes().count() == 4;
+        tokio::select! {
+            _ = &mut replacing => continue,
+            _ = async { cluster.until("a learner", has_learner).await; cluster.commit(1, 0).await } => {}
+        }
+        let depose = async {
+            loop {
+                let successor = cluster.log((leader + 2) % 3).member.id();
+                _ = log.member.raft().unwrap().trigger().transfer_leader(successor).await;
+                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            }
+        };
+        tokio::select! {
+            outcome = replacing => break outcome,
+            () = depose => {}
+        }
+    };
+    assert_eq!(outcome, Err(crate::ReplaceError::NotLeading));
+}
