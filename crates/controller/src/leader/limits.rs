@@ -26,6 +26,7 @@ pub(super) fn check(request: &Request) -> Result<(), Refusal> {
             return Ok(());
         }
         Results { name, .. } => (name, ""),
+        FollowSubmission { name, .. } => (name, ""),
         ReplaceController(..) | CannotReach { .. } | Receipt(_) => return Ok(()),
     };
     if first.len().max(second.len()) > NAME_BYTES_MAX {
