@@ -6,7 +6,7 @@ Found by an independent tester (a model), on checkpoints and their copies.
 
 **Cause.** A machine got four repairs at a time, and more were ordered only at each heartbeat.
 
-**Fix.** It gets up to 16 while they come to at most 32 MiB, and the next are ordered as soon as all have ended.
+**Fix.** The next are ordered as soon as all have ended.
 
 **Cost.** The leader looks through the short packs more often while it rebuilds.
 

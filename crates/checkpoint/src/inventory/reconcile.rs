@@ -17,9 +17,6 @@ use crate::{COPIES, Copysets, Manifest};
 const REPAIRS_MAX: usize = 256;
 const REPAIRS_PER_TARGET_MAX: usize = 4;
 const EVACUATIONS_PER_TARGET_MAX: usize = 16;
-/// A target may have more repairs than that, up to so many, while together they are this small.
-const SMALL_REPAIRS_PER_TARGET_MAX: usize = 16;
-const SMALL_REPAIRS_BYTES_MAX: u64 = 32 << 20;
 const RETRY_MS: u64 = 1_000;
 
 /// What committed state says about a job that packs belong to.
@@ -69,10 +66,6 @@ impl Inventory {
     /// Whether all repairs have ended, while others waited for their turn. Then reconcile again at once.
     pub fn is_ready_for_more_repairs(&self) -> bool {
         self.has_waiting_repairs && self.repairs.is_empty()
-    }
-
-    fn bytes_of(&self, pack: PackId) -> u64 {
-        self.copies.get(pack).map_or(0, |entry| entry.bytes)
     }
 
     /// Keeps these packs from being deleted, in place of those of the last call.
@@ -176,12 +169,9 @@ impl Inventory {
         }
         let Some(ring) = self.ring() else { return Vec::new() };
         due.sort_by_key(|&(pack, _)| self.copies.get(pack).map(|entry| entry.holders.len()));
-        let (mut orders, mut busy) = (Vec::new(), BTreeMap::<_, Vec<u64>>::new());
-        for (&pack, repair) in &self.repairs {
-            repair
-                .target
-                .iter()
-                .for_each(|it| busy.entry(it.clone()).or_default().push(self.bytes_of(pack)));
+        let (mut orders, mut busy) = (Vec::new(), BTreeMap::<_, usize>::new());
+        for target in self.repairs.values().filter_map(|repair| repair.target.clone()) {
+            *busy.entry(target).or_default() += 1;
         }
         for (pack, manifest) in due {
             let busy_max = match evacuated.contains(&pack) {
@@ -192,27 +182,23 @@ impl Inventory {
                     continue;
                 }
             };
-            let bytes = self.bytes_of(pack);
-            let has_room = |name: &MachineName| {
-                busy.get(name).is_none_or(|sizes| {
-                    let total = sizes.iter().copied().fold(bytes, u64::saturating_add);
-                    sizes.len() < busy_max
-                        || (sizes.len() < SMALL_REPAIRS_PER_TARGET_MAX
-                            && total <= SMALL_REPAIRS_BYTES_MAX)
-                })
-            };
+            let has_room = |name: &MachineName| busy.get(name).is_none_or(|it| *it < busy_max);
             if let Some(order) = self.start_repair(pack, manifest, &ring, has_room) {
-                busy.entry(order.0.clone()).or_default().push(bytes);
+                *busy.entry(order.0.clone()).or_default() += 1;
                 orders.push(order);
             }
         }
         orders
     }
 
-    /// Whether a new pack may still be on its way to one of its holders, and that one is not late.
+    /// Whether a new pack may still be on its way to one of its holders, and that one is neither late nor
+    /// back from an absence, which ends its writes.
     fn is_arriving(&self, pack: PackId, manifest: &Manifest) -> bool {
-        let is_expected =
-            |name| self.lacks_on(name, pack) && self.last_failure(name, self.now_ms).is_none();
+        let is_expected = |name| {
+            self.lacks_on(name, pack)
+                && self.last_failure(name, self.now_ms).is_none()
+                && !self.departures.contains_key(name)
+        };
         manifest.pending() == Some(pack.checkpoint)
             && manifest.holders(pack).iter().any(is_expected)
     }

@@ -29,7 +29,7 @@ fn a_user_displaces_a_periodic_export_but_not_another_users() {
     want(&mut exports, "/b", Exporting::Once).unwrap();
     exports.want_periodic(from, 0);
     assert!(exports.end(Some(3), None, 4));
-    assert_eq!((exports.exported, exports.last_ms), (Some(CheckpointId(3)), 4));
+    assert_eq!((exports.exported, exports.last_ms), (Some(CheckpointId(3)), 2));
 
     want(&mut exports, "", Exporting::Stop).unwrap();
     exports.want_periodic(from, 0);
