@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use stencil_model::{FieldId, PartitionId};
 use stencil_protocol::worker::{Shard, ShardWrite};
-use stencil_protocol::{CheckpointId, JobId, MachineName, PackId, ShardId};
+use stencil_protocol::{CheckpointId, CorrelatedLoss, JobId, MachineName, PackId, ShardId};
 
 use crate::Copysets;
 use crate::copysets::Holder;
@@ -52,6 +52,10 @@ pub struct Manifest {
     /// it can be let go by itself. This gives their id, from each page on.
     page_ids: BTreeMap<u64, CheckpointId>,
     skipped_pages: Range<u64>,
+    /// An earlier checkpoint that would survive these losses, while the saved one would not. Its packs
+    /// stay on the machines that they would spare, and are not repaired.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    refuge: Option<(Box<Manifest>, BTreeSet<CorrelatedLoss>)>,
 }
 
 /// The place of a checkpoint's or a page's id in the one sequence from which both are taken.
@@ -238,6 +242,34 @@ impl Manifest {
         let mut earlier = self.fallback.is_some().then(|| self.clone())?;
         earlier.fall_back();
         Some(earlier)
+    }
+
+    /// Keeps the fallback, or else the saved checkpoint, as the refuge from these losses.
+    pub fn keep_as_refuge(&mut self, losses: BTreeSet<CorrelatedLoss>) {
+        self.refuge = None;
+        let mut earlier = self.clone();
+        earlier.fall_back();
+        earlier.roll_back();
+        self.refuge = (!earlier.sources.is_empty()).then(|| (earlier.into(), losses));
+    }
+
+    /// Lets go of the refuge, unless it guards against one of these losses.
+    pub fn limit_refuge_to(&mut self, risks: &BTreeSet<CorrelatedLoss>) {
+        self.refuge.take_if(|(_, losses)| losses.is_disjoint(risks));
+    }
+
+    /// The manifest whose saved checkpoint is the refuge, and the losses that it would survive.
+    pub fn refuge(&self) -> Option<(&Self, &BTreeSet<CorrelatedLoss>)> {
+        self.refuge.as_ref().map(|(earlier, losses)| (&**earlier, losses))
+    }
+
+    /// Those losses, if the refuge uses this field's packs from that checkpoint.
+    pub(crate) fn guarded_losses(
+        &self,
+        field: FieldId,
+        id: CheckpointId,
+    ) -> Option<&BTreeSet<CorrelatedLoss>> {
+        self.refuge().filter(|(earlier, _)| earlier.uses(field, id)).map(|(_, losses)| losses)
     }
 
     /// Gives up this checkpoint for good. Does nothing, and returns false, unless it is pending.

@@ -62,6 +62,8 @@ pub struct CopyStatus {
     pub unknown_jobs: BTreeSet<JobId>,
     /// The names of the failed jobs whose checkpoints are kept.
     pub failed_jobs: Vec<String>,
+    /// The jobs that keep an older checkpoint, since only that has a durable or second-zone copy; and its iteration.
+    pub older_checkpoints: Vec<(String, u64)>,
 }
 
 /// What keeps a drained machine from being removed.

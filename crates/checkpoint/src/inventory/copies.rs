@@ -46,6 +46,11 @@ impl Copies {
         self.groups.get(&group).into_iter().flat_map(|group| group.packs.values())
     }
 
+    pub fn packs(&self, id @ (job, checkpoint, field): GroupId) -> impl Iterator<Item = PackId> {
+        let shards = self.groups.get(&id).into_iter().flat_map(|group| group.packs.keys());
+        shards.map(move |&shard| PackId { job, checkpoint, shard, field })
+    }
+
     pub fn pack_count(&self, group: GroupId) -> usize {
         self.groups.get(&group).map_or(0, |group| group.packs.len())
     }

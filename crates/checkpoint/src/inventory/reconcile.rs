@@ -52,10 +52,14 @@ impl Inventory {
         let mut orders =
             self.collect_garbage(|group @ (job, checkpoint, field)| match owner(job) {
                 _ if kept.contains(&group) => false,
-                Owner::Live(manifest) => manifest.has_let_go(field, checkpoint),
+                Owner::Live(manifest) => {
+                    manifest.has_let_go(field, checkpoint)
+                        && manifest.guarded_losses(field, checkpoint).is_none()
+                }
                 Owner::Ended => true,
                 Owner::Unknown => false,
             });
+        orders.extend(self.thin_refuges(&owner));
         self.review_backlogs();
         self.expire_repairs();
         self.review_spread();
@@ -80,11 +84,44 @@ impl Inventory {
         copies: impl Iterator<Item = &'a (PackId, MachineName)>,
     ) -> Vec<(MachineName, ToNode)> {
         let mut doomed = BTreeMap::<MachineName, Vec<PackId>>::new();
-        for (pack, name) in copies.filter(|(it, _)| manifest.has_let_go(it.field, it.checkpoint)) {
+        for (pack, name) in copies.filter(|(it, _)| {
+            manifest.has_let_go(it.field, it.checkpoint)
+                && manifest.guarded_losses(it.field, it.checkpoint).is_none()
+        }) {
             let others = self.holders(*pack).filter(|&it| it != name && !self.is_stalled(it));
             if others.count() >= COPIES - 1 && self.forget_on(name, *pack) {
                 self.copies.remove(*pack, name, 0);
                 doomed.entry(name.clone()).or_default().push(*pack);
+            }
+        }
+        deletions(doomed)
+    }
+
+    /// Deletes the copies that only a refuge uses, on the machines that its losses would take anyway.
+    fn thin_refuges<'a>(
+        &mut self,
+        owner: impl Fn(JobId) -> Owner<'a>,
+    ) -> Vec<(MachineName, ToNode)> {
+        let mut doomed = BTreeMap::<MachineName, Vec<PackId>>::new();
+        for group @ (job, checkpoint, field) in self.copies.groups() {
+            if let Owner::Live(manifest) = owner(job)
+                && let Some(losses) = manifest.guarded_losses(field, checkpoint)
+                && manifest.has_let_go(field, checkpoint)
+                && !self.kept.contains(&group)
+            {
+                for pack in self.copies.packs(group) {
+                    let is_taken =
+                        |name: &&MachineName| losses.iter().all(|it| it.takes(self.domain(name)));
+                    for name in self.holders(pack).filter(is_taken) {
+                        doomed.entry(name.clone()).or_default().push(pack);
+                    }
+                }
+            }
+        }
+        for (name, packs) in &doomed {
+            for &pack in packs {
+                self.forget_on(name, pack);
+                self.copies.remove(pack, name, 0);
             }
         }
         deletions(doomed)

@@ -10,7 +10,7 @@ use stencil_protocol::status::CopyStatus;
 use stencil_protocol::{CorrelatedLoss, FailureDomain, JobId, MachineName, PackId};
 
 use super::{Inventory, Owner};
-use crate::{COPIES, Copysets};
+use crate::{COPIES, Copysets, Manifest};
 
 /// Which packs may be exposed.
 #[derive(Clone, Debug, Default)]
@@ -74,6 +74,27 @@ impl Inventory {
             }
         }
         status
+    }
+
+    /// The losses that would take every copy of some pack of the pending checkpoint. It costs O(packs).
+    pub fn risks_of_pending(&self, manifest: &Manifest) -> BTreeSet<CorrelatedLoss> {
+        self.risks(manifest.pending_packs())
+    }
+
+    /// The same for the saved checkpoint, unless it lacks copies.
+    pub fn risks_of_saved(&self, manifest: &Manifest) -> Option<BTreeSet<CorrelatedLoss>> {
+        let is_whole = manifest.saved_packs().all(|pack| self.is_replicated(pack));
+        is_whole.then(|| self.risks(manifest.saved_packs()))
+    }
+
+    fn risks(&self, packs: impl Iterator<Item = PackId>) -> BTreeSet<CorrelatedLoss> {
+        let mut risks = BTreeSet::new();
+        for pack in packs {
+            let readable = self.staying_holders(pack).filter(|it| !self.is_stalled(it));
+            let domains = Vec::from_iter(readable.map(|it| self.domain(it)));
+            risks.extend(CorrelatedLoss::taking_all(domains.iter().copied()));
+        }
+        risks
     }
 
     /// The first avoidable loss that would take all of these connected machines. Those that are

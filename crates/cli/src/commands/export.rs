@@ -22,6 +22,9 @@ pub(crate) struct Args {
     /// End the periodic exports
     #[arg(long, conflicts_with_all = ["to", "every"])]
     stop: bool,
+    /// Take the older checkpoint that a durable machine or a second zone has kept, as `stencil status` says
+    #[arg(long, conflicts_with_all = ["every", "stop"])]
+    older: bool,
     #[command(flatten)]
     key: KeyArg,
 }
@@ -35,7 +38,8 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
             .send(context, &accepted, |key| cluster.export(name, "", Exporting::Stop, key));
     };
     let folder = utf8(&std::path::absolute(to).map_err(Error::bad_input)?)?;
-    let when = args.every.map_or(Exporting::Once, |s| Exporting::Every(s.saturating_mul(1000)));
+    let once = if args.older { Exporting::Older } else { Exporting::Once };
+    let when = args.every.map_or(once, |s| Exporting::Every(s.saturating_mul(1000)));
     let accepted = args.key.apply(context, |key| cluster.export(name, &folder, when, key))?;
     match accepted.await_receipt(&cluster)? {
         Some(Receipt::Exported { folder, iteration, inside_iteration }) => {

@@ -7,6 +7,7 @@ mod local;
 mod options;
 mod other_logs;
 mod outages;
+mod refuge;
 mod submit;
 mod supervision;
 #[path = "../support/mod.rs"]

@@ -142,6 +142,8 @@ pub enum JobOp {
     DriverReturned(RetryKey),
     /// The job is not to end while its submitted script could need an answer that is not stored.
     KeepForScript,
+    /// After repairs, only these losses would take every copy of some pack of this saved checkpoint.
+    Spread(CheckpointId, BTreeSet<CorrelatedLoss>),
 }
 
 /// A change to one attempt.
@@ -230,6 +232,9 @@ pub struct Acknowledgement {
     pub advance: Option<Advance>,
     /// How long tasks have taken.
     pub task_times: TaskTimes,
+    /// The losses that would take every copy of some pack.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    pub risks: Option<BTreeSet<CorrelatedLoss>>,
 }
 
 /// What it takes to tell a stuck task, once the workers and the leader that timed the others are gone.

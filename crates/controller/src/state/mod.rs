@@ -108,7 +108,7 @@ impl State {
                     return self.apply(Command { time_ms, incarnation, op });
                 }
             }
-            Op::Job(id, op @ (JobOp::Exported(_) | JobOp::Repaired(_)))
+            Op::Job(id, op @ (JobOp::Exported(_) | JobOp::Repaired(_) | JobOp::Spread(..)))
                 if self.shelved(id).is_some() =>
             {
                 self.change_shelved(id, |job| job.apply(op, cx));

@@ -154,6 +154,8 @@ pub enum Exporting {
     Every(u64),
     /// No longer from time to time.
     Stop,
+    /// Now, from the older checkpoint that is kept because no newer one has a durable or second-zone copy.
+    Older,
 }
 
 /// What has come of an export or a resume that was accepted.

@@ -22,6 +22,8 @@ pub struct Survival {
     pub unknown_jobs: BTreeSet<JobId>,
     /// The names of the failed jobs whose checkpoints are kept.
     pub failed_jobs: Vec<String>,
+    /// The jobs that keep an older checkpoint, since only that has a durable or second-zone copy; and its iteration.
+    pub older_checkpoints: Vec<(String, u64)>,
 }
 
 impl Survival {
@@ -54,8 +56,10 @@ impl Survival {
             harms.into_iter().filter_map(|(is_so, harm)| is_so.then_some(harm)).collect()
         };
         let losses = losses.iter().map(|loss| (loss.clone(), harms(loss))).collect();
-        let CopyStatus { copies_min, disks_min, unknown_jobs, failed_jobs, .. } = copies.clone();
-        Self { copies_min, disks_min, losses, unknown_jobs, failed_jobs }
+        let CopyStatus {
+            copies_min, disks_min, unknown_jobs, failed_jobs, older_checkpoints, ..
+        } = copies.clone();
+        Self { copies_min, disks_min, losses, unknown_jobs, failed_jobs, older_checkpoints }
     }
 
     /// The same in sentences.
@@ -86,6 +90,12 @@ impl Survival {
                     list(harms)
                 ),
             }
+        }));
+        remarks.extend(self.older_checkpoints.iter().map(|(name, iteration)| {
+            format!(
+                "The last checkpoint of {name} with a durable or second-zone copy is of iteration \
+                 {iteration}. That copy is kept, and `stencil export --older` writes it."
+            )
         }));
         if !self.failed_jobs.is_empty() {
             remarks.push(format!(

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use stencil_checkpoint::export::{Export, Import, Step};
 use stencil_checkpoint::{COPIES, Inventory, Manifest};
 use stencil_model::{Failure, Iteration};
 use stencil_protocol::export::Contents;
 use stencil_protocol::node::StoreRequestId;
-use stencil_protocol::{CheckpointId, JobId, MachineName};
+use stencil_protocol::{JobId, MachineName};
 
 use crate::State;
 use crate::leader::{Clock, JobCoordinator, Jobs, Output, Proposal, Registry};
@@ -125,6 +126,15 @@ fn begin(
         let record = origin.contents.description.record.as_ref();
         return Some(Work::Importing(Import::new(manifest, &origin.folder, record)));
     }
+    if let Some(request) = exports.request.as_ref().filter(|it| it.is_of_refuge)
+        && let Some(((earlier, _), refuge)) = manifest.refuge().zip(job.checkpoints.refuge.as_ref())
+    {
+        let (contents, number) = (refuge.contents.clone(), Some(request.number));
+        let page = |number| refuge.pages.get(&number).cloned();
+        return export_of(job, earlier, contents, page, &request.folder, number);
+    }
+    let record = &job.history.record;
+    let page = |number| record.read(number * record.page_bytes());
     let is_stalled = coordinator.is_some_and(JobCoordinator::is_stalled);
     let has_driver = coordinator.is_some_and(|it| it.driver.conn().is_some());
     let awaits_driver = has_driver && job.export_awaits_driver(wall_ms);
@@ -153,7 +163,7 @@ fn begin(
         (None, Some(folder)) => (folder, None),
         _ => return None,
     };
-    let Some(checkpoint) = manifest.saved() else {
+    if manifest.saved().is_none() {
         let cause = if is_stalled {
             "`stencil why` says what holds it up"
         } else if !is_on_workers {
@@ -164,16 +174,14 @@ fn begin(
         let why = job.checkpoints.not_saved.as_deref().unwrap_or(cause);
         let outcome = Err(format!("the job has no saved checkpoint: {why}"));
         return Some(end_with(job, JobOp::Exported(Exported { request, outcome }), out));
-    };
+    }
     // If a provisional checkpoint is out of reach, the last one on three machines is exported.
     if let Some(fallback) = job.checkpoints.fallback.get()
         && !inventory.can_restore(manifest)
     {
         request.filter(|_| now.has_heard_all())?;
         if let Some((manifest, contents)) = manifest.of_fallback().zip(fallback.contents.clone()) {
-            let mark = fallback.position.mark;
-            let at = (fallback.position.id, mark.iteration, mark.is_inside_iteration);
-            return Some(export_of(job, &manifest, at, contents, folder, request));
+            return export_of(job, &manifest, contents, page, folder, request);
         }
     }
     let contents = match job.export_contents() {
@@ -184,27 +192,27 @@ fn begin(
             return Some(end_with(job, JobOp::Exported(Exported { request, outcome }), out));
         }
     };
-    let at = (checkpoint, job.history.base.iteration, job.history.base.is_inside_iteration);
-    Some(export_of(job, manifest, at, contents, folder, request))
+    export_of(job, manifest, contents, page, folder, request)
 }
 
+/// An export of the manifest's saved checkpoint. `page` gives those of its record that are not in the stores.
 fn export_of(
     job: &Job,
     manifest: &Manifest,
-    (checkpoint, iteration, inside_iteration): (CheckpointId, Iteration, bool),
     mut contents: Contents,
+    page: impl Fn(u64) -> Option<Bytes>,
     folder: &str,
     request: Option<u64>,
-) -> Work {
-    let record = &job.history.record;
-    let page = |number| record.read(number * record.page_bytes());
+) -> Option<Work> {
+    let (checkpoint, iteration) = (manifest.saved()?, Iteration(contents.description.iteration));
+    let inside_iteration = contents.description.inside_iteration;
     let id = job.exports.next_id(checkpoint, iteration);
     // A fallback was described before the runs that have begun since.
     contents.description.ancestors = job.exports.ancestors(id);
     let export = Box::new(Export::new(folder, id, manifest, contents, page));
     let written =
         WrittenExport { checkpoint, iteration, inside_iteration, folder: export.folder().into() };
-    Work::Exporting { export, request, written }
+    Some(Work::Exporting { export, request, written })
 }
 
 /// Logs how an export or an import has ended.

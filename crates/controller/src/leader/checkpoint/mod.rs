@@ -302,6 +302,7 @@ impl Checkpointer {
         &mut self,
         job: &Job,
         safety: Safety,
+        inventory: &Inventory,
         advance: Option<Advance>,
         task_times: TaskTimes,
         cap: &LostWorkCap,
@@ -328,6 +329,7 @@ impl Checkpointer {
             policy,
             advance,
             task_times,
+            risks: Some(inventory.risks_of_pending(&job.checkpoints.manifest)),
         });
         let op = match self.proof.has_read_all() {
             true => AttemptOp::Acknowledge(saved),

@@ -222,7 +222,16 @@ impl Leader {
                     led.committer.advance_to(job, ranks, pending.until, expects_patch, now, out);
                 if advance.is_some() || pending.until <= job.run.committed {
                     let task_times = led.recovery.task_times();
-                    checkpoints.acknowledge(job, safety, advance, task_times, cap, now.ms, out);
+                    checkpoints.acknowledge(
+                        job,
+                        safety,
+                        &self.inventory,
+                        advance,
+                        task_times,
+                        cap,
+                        now.ms,
+                        out,
+                    );
                 }
             }
             Err(reason) => self.give_up_checkpoint(state, job, pending.id, None, reason),

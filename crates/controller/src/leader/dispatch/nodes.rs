@@ -156,6 +156,15 @@ impl Leader {
             owner => owner,
         });
         self.registry.tell_nodes(&mut self.out, orders);
+        for job in state.live.values().chain(&state.shelf) {
+            if let Some((_, losses)) = job.checkpoints.manifest.refuge()
+                && let Some(saved) = job.checkpoints.replicated()
+                && let Some(risks) = self.inventory.risks_of_saved(&job.checkpoints.manifest)
+                && risks.is_disjoint(losses)
+            {
+                self.out.propose_for_job(job, JobOp::Spread(saved.id, risks));
+            }
+        }
         let mut repaired = self.inventory.take_repaired();
         repaired.sort();
         for copies in repaired.chunk_by(|a, b| a.0.job == b.0.job) {

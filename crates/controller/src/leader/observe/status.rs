@@ -115,6 +115,12 @@ impl Leader {
     fn copy_status(&self, state: &State) -> CopyStatus {
         let mut status = self.inventory.copy_status(|id| state.owner(id));
         status.failed_jobs = state.shelf.iter().map(|job| job.spec.name.clone()).collect();
+        let refuge = |job: &Job| {
+            let description = &job.checkpoints.refuge.as_ref()?.contents.description;
+            Some((job.spec.name.clone(), description.iteration))
+        };
+        status.older_checkpoints =
+            state.live.values().chain(&state.shelf).filter_map(refuge).collect();
         let stored_pages = |job: &Job| {
             if job.exports.is_importing { 0 } else { job.history.record.stored_pages() }
         };

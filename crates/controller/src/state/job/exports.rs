@@ -268,6 +268,11 @@ impl Job {
         how: Exporting,
         cx: &Applying,
     ) -> Result<(), Refusal> {
+        if how == Exporting::Older && self.checkpoints.refuge.is_none() {
+            return Err(Refusal::Invalid(
+                "the job keeps no older checkpoint; export it without --older".into(),
+            ));
+        }
         let from = self.committed.statement;
         self.exports.want(folder, how, from, cx.time_ms).map_err(Refusal::Invalid)?;
         if how != Exporting::Stop {

@@ -5,6 +5,7 @@
 
 mod attempt;
 mod exports;
+mod refuge;
 mod statements;
 
 use std::collections::BTreeMap;
@@ -281,6 +282,7 @@ impl Job {
             JobOp::KeepForScript => self.drivers.allow_parking(),
             JobOp::DriverReturned(key) if self.is_driven_by(key) => self.on_driver_caught_up(),
             JobOp::DriverReturned(_) => {}
+            JobOp::Spread(checkpoint, risks) => self.note_spread(checkpoint, risks),
             JobOp::Imported => self.end_import(cx),
             JobOp::PagesStored(end) => self.history.record_mut().drop_pages(end),
             JobOp::PageSupplied(number, page) => self.history.record_mut().supply(number, page),

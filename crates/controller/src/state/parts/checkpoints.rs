@@ -1,13 +1,15 @@
 //! A job's saved checkpoint, and the one that is being written.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Manifest;
 use stencil_protocol::export::Contents;
-use stencil_protocol::{CheckpointId, JobId, Position};
+use stencil_protocol::{CheckpointId, CorrelatedLoss, JobId, Position};
 
-use super::fallback::{Fallback, Reserve};
+use super::fallback::{Fallback, Refuge, Reserve};
 use super::history::{CheckpointPosition, History, Mark};
 
 const RECORD_LOST: &str = "no checkpoint counts as saved, since neither a connected machine nor the \
@@ -31,6 +33,12 @@ pub(crate) struct Checkpoints {
     pub lost_pages: Option<RangeInclusive<u64>>,
     /// When the next checkpoint is due and why, as of the last one saved.
     pub policy: String,
+    /// The losses that would take the checkpoint that was last called saved, if they are known.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    risks: Option<BTreeSet<CorrelatedLoss>>,
+    /// Set while the manifest has a refuge.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    pub refuge: Option<Arc<Refuge>>,
 }
 
 impl Checkpoints {
@@ -121,6 +129,21 @@ impl Checkpoints {
         }
         (self.saved, self.saved_bytes) = (Some(saved), bytes);
         true
+    }
+
+    /// Lets go of a refuge from none of these losses, and returns the earlier ones.
+    pub fn set_risks(
+        &mut self,
+        risks: BTreeSet<CorrelatedLoss>,
+    ) -> Option<BTreeSet<CorrelatedLoss>> {
+        self.manifest.limit_refuge_to(&risks);
+        self.refuge.take_if(|_| self.manifest.refuge().is_none());
+        self.risks.replace(risks)
+    }
+
+    pub fn keep_refuge(&mut self, refuge: Refuge, losses: BTreeSet<CorrelatedLoss>) {
+        self.manifest.keep_as_refuge(losses);
+        self.refuge = self.manifest.refuge().map(|_| refuge.into());
     }
 
     /// Notes that the work since the fallback can no longer be repeated.

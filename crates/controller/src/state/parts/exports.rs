@@ -62,6 +62,9 @@ pub(crate) struct ExportRequest {
     made_ms: u64,
     /// Whether nobody waits for it.
     is_periodic: bool,
+    /// Whether it is for the refuge, and not for the saved checkpoint.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    pub is_of_refuge: bool,
 }
 
 impl Exports {
@@ -184,7 +187,9 @@ impl Exports {
         from: StatementId,
         made_ms: u64,
     ) -> Result<(), String> {
-        let other = self.request.as_ref().filter(|it| it.folder != folder && !it.is_periodic);
+        let other = self.request.as_ref().filter(|it| {
+            (it.folder != folder || it.is_of_refuge != (how == Exporting::Older)) && !it.is_periodic
+        });
         match (how, other) {
             (Exporting::Stop, _) => self.periodic = None,
             _ if !folder.starts_with('/') => {
@@ -199,6 +204,9 @@ impl Exports {
                     self.exported_periodically = None;
                 }
                 self.add_request(folder, from, made_ms, false);
+                if let Some(request) = self.request.as_mut().filter(|_| how == Exporting::Older) {
+                    (request.is_of_refuge, request.from) = (true, None);
+                }
             }
         }
         Ok(())
@@ -229,7 +237,7 @@ impl Exports {
             request.is_none() || folders.is_some_and(|(it, (folder, _))| it.folder == *folder);
         if self.was_last_periodic {
             self.last_ms = now_ms;
-            self.exported_periodically = written.or(self.exported_periodically);
+            self.exported_periodically = written.max(self.exported_periodically);
         }
         self.exported = written.or(self.exported);
         self.ended += 1;
@@ -239,6 +247,7 @@ impl Exports {
     fn add_request(&mut self, folder: String, from: StatementId, made_ms: u64, is_periodic: bool) {
         self.requests += 1;
         let (number, from) = (self.requests, Some(from));
-        self.request = Some(ExportRequest { number, folder, from, made_ms, is_periodic });
+        self.request =
+            Some(ExportRequest { number, folder, from, made_ms, is_periodic, is_of_refuge: false });
     }
 }

@@ -1,6 +1,9 @@
 //! The last checkpoint on three machines, while the job rolls back to a provisional one
 //! (`journal/falling-back.md`).
 
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_protocol::export::Contents;
 
@@ -11,6 +14,14 @@ pub(crate) struct Fallback {
     pub position: CheckpointPosition,
     /// What an export of it would hold, if one could be made.
     pub contents: Option<Contents>,
+}
+
+/// What an export of the [manifest's refuge](stencil_checkpoint::Manifest::refuge) needs besides packs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Refuge {
+    pub contents: Contents,
+    /// The pages of its record that were not in the stores yet.
+    pub pages: BTreeMap<u64, Bytes>,
 }
 
 /// What a job could do with its [`Fallback`]. Earlier releases logged the first two variants, as an

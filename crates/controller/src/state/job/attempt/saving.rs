@@ -144,8 +144,15 @@ impl Job {
         has_read_all: bool,
         cx: &mut Applying,
     ) {
-        let Acknowledgement { checkpoint, machines_min, bytes, policy, advance, mut task_times } =
-            acknowledgement;
+        let Acknowledgement {
+            checkpoint,
+            machines_min,
+            bytes,
+            policy,
+            advance,
+            mut task_times,
+            risks,
+        } = acknowledgement;
         let pending = self.checkpoints.pending.as_ref().filter(|it| it.id == checkpoint);
         let Some(&CheckpointPosition { until, is_provisional, .. }) = pending else { return };
         advance.into_iter().for_each(|advance| self.commit(until, advance, cx));
@@ -156,6 +163,8 @@ impl Job {
         let is_short = (machines_min as usize) < COPIES;
         if is_provisional || is_short || !has_read_all {
             self.checkpoints.make_provisional(self.export_contents().ok(), &self.history);
+        } else if let Some(risks) = risks {
+            self.seek_refuge(risks);
         }
         if is_short && !is_provisional && self.checkpoints.give_up(None, NO_THIRD_COPY) {
             self.note(EventKind::CheckpointFailed { reason: NO_THIRD_COPY.into() }, cx);
