@@ -35,7 +35,11 @@ def test_a_copy_that_lacks_any_one_file_of_the_newer_export_is_refused(exports) 
     ("skipped", "words"), [((), "holds another export"), (("stencil*",), "files of two exports")]
 )
 def test_a_copy_between_the_resume_and_its_loading_fails_the_job(
-    cluster, name: str, exports, skipped: tuple[str, ...], words: str  # noqa: F811
+    cluster,
+    name: str,  # noqa: F811
+    exports,
+    skipped: tuple[str, ...],
+    words: str,
 ) -> None:
     cluster.run("resume", "latest", "--name", f"{name}-again")
     ignore = shutil.ignore_patterns(*skipped)

@@ -40,7 +40,9 @@ fn is_saved_without_it(world: &mut World, seconds: u64) -> bool {
 
 #[track_caller]
 fn assert_saved_with_it(mut world: World) {
+    // The first round may only find that it is late.
     world.settle(6000);
+    world.settle(200);
     assert!(world.acknowledge());
     assert!(world.manifest.saved_packs().all(|pack| world.holders(pack).contains(&SPECIAL)));
 }
