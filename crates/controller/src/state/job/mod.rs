@@ -5,6 +5,7 @@
 
 mod attempt;
 mod exports;
+mod refuge;
 mod statements;
 
 use std::collections::BTreeMap;
@@ -71,6 +72,9 @@ pub(crate) struct Job {
     pub allocation: Allocation,
     pub placement: Placement,
     pub attempt: Attempt,
+    /// The leadership that gave the attempt its workers.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    attempt_origin: Incarnation,
     pub run: Run,
     pub checkpoints: Checkpoints,
     /// As of the saved checkpoint.
@@ -120,7 +124,12 @@ impl Job {
     }
 
     pub fn assignment(&self, rank: RankId) -> Assignment {
-        Assignment { job: self.id, attempt: self.attempt, rank }
+        Assignment {
+            job: self.id,
+            attempt: self.attempt,
+            rank,
+            origin: self.attempt_origin.0 as u32,
+        }
     }
 
     pub fn is_running(&self) -> bool {
@@ -273,6 +282,7 @@ impl Job {
             JobOp::KeepForScript => self.drivers.allow_parking(),
             JobOp::DriverReturned(key) if self.is_driven_by(key) => self.on_driver_caught_up(),
             JobOp::DriverReturned(_) => {}
+            JobOp::Spread(checkpoint, risks) => self.note_spread(checkpoint, risks),
             JobOp::Imported => self.end_import(cx),
             JobOp::PagesStored(end) => self.history.record_mut().drop_pages(end),
             JobOp::PageSupplied(number, page) => self.history.record_mut().supply(number, page),
