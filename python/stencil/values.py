@@ -108,6 +108,19 @@ class Value(Described):
     def __ceil__(self) -> int:
         return math.ceil(self._number())
 
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> Array:
+        return np.array(self._number(), dtype)
+
+    def __array_function__(self, function: Any, _: Any, arguments: Any, options: Any) -> Any:
+        """NumPy's other functions wait for the value too, if they need its number."""
+        if function in (np.ndim, np.shape):
+            return function(0)
+        plain = getattr(function, "_implementation", function)
+        if function is np.clip:
+            return plain(*arguments, **options)
+        known = {name: _awaited(it) for name, it in options.items()}
+        return plain(*map(_awaited, arguments), **known)
+
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
         """NumPy's functions wait for the value, unless the workers can compute them."""
         if any(isinstance(each, Vector) for each in inputs):
@@ -402,7 +415,8 @@ class Vector(NDArrayOperatorsMixin, Described):
         if any(isinstance(each, Vector) for each in options.get("out", ())):
             raise BadInput("a vector cannot be changed in place; write `a = a + b`")
         shapes = {(len(each),) if isinstance(each, Vector) else np.shape(each) for each in inputs}
-        if method != "__call__" or options or ufunc.signature or shapes - {(), (len(self),)}:
+        is_by_item = method == "__call__" and ufunc.nout == 1 and not (options or ufunc.signature)
+        if not is_by_item or shapes - {(), (len(self),)}:
             known = (each.fetch() if isinstance(each, Vector) else each for each in inputs)
             return getattr(ufunc, method)(*known, **options)
         rows = (it if isinstance(it, Vector) or np.ndim(it) else [it] * len(self) for it in inputs)

@@ -157,7 +157,15 @@ def binned(pair: Any) -> tuple[Any, ...]:
 
 
 def unlabelled(result: Any) -> Any:
-    return result.items if isinstance(result, Terms) else result
+    return stacked(result.items if isinstance(result, Terms) else result)
+
+
+def stacked(items: Any) -> Any:
+    """A list that holds masked arrays as one such array. NumPy alone would drop their masks."""
+    if not isinstance(items, list | tuple):
+        return items
+    rows = [stacked(it) for it in items]
+    return np.ma.stack(rows) if any(hasattr(it, "compressed") for it in rows) else items
 
 
 def flat(result: Any, bins: Any = None) -> tuple[Any, ...]:
