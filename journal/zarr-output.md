@@ -18,7 +18,7 @@ file for each tile, field and record, and we kept two Zarr writers of our own, i
 4. Once that launch is committed, the driver renames the files into place and lengthens the time axis. Readers
    take every length from the root's consolidated metadata, which is replaced by one rename.
 
-So a record appears one `write` late, and is held a second time. Writing inside the launch would cost neither, but
+So a record appeared one `write` late, [until the driver looked for its files](showing-the-last-record.md). It is held a second time. Writing inside the launch would cost neither, but
 would put a sync on the critical path. A mean is a sum in one more field, so checkpoints and exports carry it.
 
 **Who gathers a shard?** None of the others was built or timed.

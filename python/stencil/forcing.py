@@ -4,8 +4,11 @@ from __future__ import annotations
 
 import glob
 import os
+from collections import Counter
 from collections.abc import Iterable
+from copy import deepcopy
 from dataclasses import dataclass, replace
+from math import prod
 from typing import TypeAlias, get_args
 
 import numpy as np
@@ -17,7 +20,7 @@ from stencil._driver.notebook import Described
 from stencil._io.axes import Axes
 from stencil._io.cf import Time
 from stencil._io.formats import open_variable
-from stencil._io.input import Target
+from stencil._io.input import Source, Target
 from stencil._io.interpolation import Interpolator, Method, Packed, Regridding, Timeline
 from stencil._io.layout import Layout
 from stencil._io.series import Series
@@ -60,7 +63,11 @@ class Forcing(Described):
         if options.weights is not None:
             weights = venue.resolve(options.weights)
             regridding, records, axes = _regridding(weights, paths[0], records, axes, options)
-        self._timeline = _timeline(paths, records, axes if options.align else None, options)
+        known = axes if options.align else None
+        self._timeline, self._has_epoch = _timeline(paths, records, known, options)
+        levels = records.dims[: -axes.count] if regridding and known else ()
+        if levels:
+            grid._axes.take_levels(axes, levels)
         interpolator = Interpolator(self._timeline, layout, regridding, float(options.fill))
         self._kernel = Packed(name, interpolator)
         series = self._timeline.series
@@ -73,6 +80,9 @@ class Forcing(Described):
         bare = replace(layout, halo=0)
         held = [TiledField(grid, f"{name}: record {nth}", float, bare, dims) for nth in (0, 1)]
         self._held = [Use(it, True, None) for it in (_tags(grid, name, bare), *held)]
+        for field in (self._field, *held) if levels and not dims else ():
+            # The grid's own axes may have no names yet.
+            field._dims = (*[""] * len(layout.split), *levels)
         self._latest: TiledField | None = None
         grid._job._label_fields()
 
@@ -95,7 +105,7 @@ class Forcing(Described):
         if isinstance(time, Value):
             clock.check_number(what)
         else:
-            self._timeline.around(time := clock.time(time, what))
+            self._timeline.around(time := clock.time(time, what, self._has_epoch))
         result = Use(own if out is None else out, True, None)
         own._job.launch(self._kernel, WHOLE_TASK, time, result, *self._held, reduce="sum")
         if out is None:
@@ -141,10 +151,13 @@ def _tags(grid: GridCore, name: str, like: Layout) -> TiledField:
 
 def _paths(files: FilePath | Iterable[FilePath]) -> list[str]:
     paths = []
-    for each in map(venue.resolve, [files] if isinstance(files, str | os.PathLike) else files):
+    for given in [files] if isinstance(files, str | os.PathLike) else files:
         # A rerun is compared by the files that it finds, whatever else their folder has gained.
         with unobserved():
-            found = [each] if os.path.exists(each) else sorted(glob.glob(each))
+            found = [each := venue.resolve(given)]
+            if not os.path.exists(each):
+                matches = glob.glob(os.path.normpath(given), root_dir=venue.resolve("."))
+                found = sorted(map(venue.resolve, matches))
         if not found:
             raise BadInput(f"there is no forcing file {each} on {os.uname().nodename}")
         paths += found
@@ -153,12 +166,14 @@ def _paths(files: FilePath | Iterable[FilePath]) -> list[str]:
     return [*dict.fromkeys(paths)]
 
 
-def _timeline(paths: list[str], records: Target, axes: Axes | None, options: Options) -> Timeline:
-    """Reads the files' times, and refuses any gap."""
+def _timeline(
+    paths: list[str], records: Target, axes: Axes | None, options: Options
+) -> tuple[Timeline, bool]:
+    """Reads the files' times, and refuses any gap. Also says whether they count from one date."""
     if options.method not in get_args(Method):
         raise BadInput(f"`method` is one of {get_args(Method)}, not {options.method!r}")
     units, calendar = options.time_units, options.calendar
-    series = Series.scan(paths, options.variable, records, axes, units, calendar)
+    series, has_epoch = Series.scan(paths, options.variable, records, axes, units, calendar)
     period, gap_max = (
         None if it is None else series.clock.duration(it, f"`{option}`")
         for option, it in (("period", options.period), ("gap_max", options.gap_max))
@@ -166,8 +181,8 @@ def _timeline(paths: list[str], records: Target, axes: Axes | None, options: Opt
     timeline = Timeline(records.name, series, options.method, period)
     timeline.check_gaps(gap_max)
     for time in options.span or ():
-        timeline.around(series.clock.time(time, "an end of `span`"))
-    return timeline
+        timeline.around(series.clock.time(time, "an end of `span`", has_epoch))
+    return timeline, has_epoch
 
 
 def _regridding(
@@ -180,14 +195,28 @@ def _regridding(
     known = axes if options.align else None
     target_shape, alignment = target.match(cells, known, f"`{field.name}`")
     with open_variable(first_file, options.variable) as stored:
-        shape = source.shape or stored.shape[-count:]
+        if not Counter(source.shape) <= Counter(stored.shape):
+            tails = (stored.shape[-it:] for it in (1, 2, 3))
+            tail = next((it for it in tails if prod(it) == prod(source.shape or ())), None)
+            source = source.shaped_like(tail) if tail else source
+        shape, labels = source.shape or stored.shape[-count:], source.labels
         source.check(shape, f"`{options.variable}` in {first_file}")
-        own = Axes(len(shape), source.labels.dims if source.labels else stored.dims[-len(shape) :])
-    if source.labels:
-        own.align(source.labels, own.dims, source.what)
-    names = field.dims or [f"axis {it}" for it in range(len(layout.shape))]
-    levels = {names[it]: n for it, n in enumerate(layout.shape) if it not in layout.split}
-    own.add_coords(levels, {it: axes.coords[it] for it in levels if it in axes.coords})
+        own = Axes(len(shape), labels.dims if labels else stored.dims[-len(shape) :])
+        if labels:
+            own.align(labels, own.dims, source.what)
+        own.is_centred = bool(labels)
+        unsplit = [it for it in range(len(layout.shape)) if it not in layout.split]
+        names = [field.dims[it] if field.dims else f"axis {it}" for it in unsplit]
+        lengths = [layout.shape[it] for it in unsplit]
+        if unsplit and known and not field.dims:
+            # The levels are named as a `read` of the first file would name them.
+            trial = deepcopy(own)
+            trial.take_levels(axes, axes.extra_dims)
+            bare = field._replace(layout=replace(layout, shape=(*shape, *lengths)))
+            found = Source(first_file, options.variable, bare, trial).checked_layout(stored, 0)
+            names = [*found.alignment.dims[len(shape) :]] or names
+    levels = dict(zip(names, lengths, strict=True))
+    own.take_levels(axes, levels)
     kinds = ("whole",) * len(levels) + ("cells",) * len(shape)
     layout = replace(layout, shape=(*levels.values(), *shape), kinds=kinds)
     records = field._replace(layout=layout, dims=(*levels, *own.dims))

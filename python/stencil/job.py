@@ -8,7 +8,7 @@ import os
 import sys
 import traceback
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from typing import Any, Literal, TypeAlias, overload
 
@@ -33,7 +33,7 @@ from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField, swap
 from stencil.launches import Argument, Kernel, Launcher, padded, write
 from stencil.meshes import Mesh
-from stencil.output import Output, take_inheritance
+from stencil.output import Dropped, Output, take_inheritance
 from stencil.regridding import Points, Regridder
 from stencil.state import State, resumable_steps
 from stencil.topologies import Edges, Graph, Grid, Subset
@@ -124,9 +124,8 @@ class Job(JobCore):
                 self._native.check_while_waiting(check)
         self._launcher = self._recorder.launcher if self._recorder else Launcher(self._native)
         self._outputs, self._grids, self._fields = [], [], {}
-        self._heirs = []
+        self._heirs = [Dropped(self)] if self._native.exported_place() else []
         self._subsets: dict[frozenset[int], Subset] = {}
-        self._axes: dict[tuple[int, ...], Axes] = {}  # Grids of one shape share them.
         self._loop_copies: builtins.list[Any] = []
         self._is_open, self._process = True, os.getpid()
         self._state, self._follower = "running", notebook.follower(self)
@@ -228,13 +227,11 @@ class Job(JobCore):
         tiling = tiling.for_fold(thickness) if fold else tiling
         if self._recorder:
             tiling = self._recorder.on_grid(tiling, thickness, mask is not None)
-        axes = shared = self._axes.setdefault(tiling.shape, Axes(len(tiling.shape)))
+        axes = Axes(len(tiling.shape))
         if dims or coords:
             axes = Axes.declared(tiling.shape, dims or tuple(coords or ()), coords or {})
         is_first = not self.partitions
-        with axes.undone_on_error():
-            grid = Grid(self, tiling, halo, periodic, fold, corners, star, mask, ghosts, axes)
-        shared.dims = shared.dims or axes.dims
+        grid = Grid(self, tiling, halo, periodic, fold, corners, star, mask, ghosts, axes)
         if cost is not None:
             grid._hint_costs(cost)
         elif grid._land is not None and is_first:
@@ -514,13 +511,18 @@ class Job(JobCore):
             levels: The indices to keep, as a list or a slice, of each field's first axis that is
                 not split. A dict chooses axes by name.
             mean: Whether each record is the mean of the calls of `sample` since the one before.
-            start: The time at which the first mean begins; by default 0. If a resumed job begins a
-                new store, give the export's time, or else the first lower bound may be unknown.
+            start: The time at which the first mean begins; by default 0, unless that is a date
+                over a year earlier. If a resumed job begins a new store,
+                give the export's time, or else the first lower bound may be unknown.
             overwrite: Whether to replace another job's output. Other files are never replaced.
         """
         options = Options(dims, coords or {}, attrs or {}, dtype, levels, mean, start)
-        output = Output(self, venue.resolve(path), fields, options, overwrite)
+        with ExitStack() as learning:
+            for axes in {it.grid._axes for it in fields if isinstance(it, TiledField)}:
+                learning.enter_context(axes.undone_on_error())
+            output = Output(self, venue.resolve(path), fields, options, overwrite)
         self._outputs.append(output)
+        self._label_fields()
         return output
 
     def finish(self) -> None:
@@ -545,6 +547,8 @@ class Job(JobCore):
         """A job that fails here has dropped nothing from any of them."""
         for output in self._outputs:
             output.flush()
+        if self._heirs:
+            take_inheritance(self)
 
     def _end_by_exit_code(self) -> None:
         """Does all that finishing does but the last step, which the exit code must decide."""
@@ -580,6 +584,10 @@ class Job(JobCore):
         self._launcher.close()
         self._loop_copies.clear()
         try:
+            with suppress(KeyboardInterrupt):
+                for output in self._outputs if error is not None else ():
+                    with suppress(Error):
+                        output._salvage()
             blamed = error is not None and not interrupted
             has_ended = self._native.leave(
                 traceback.format_exception_only(error)[0].strip() if blamed else None

@@ -153,6 +153,8 @@ class Mesh(Described):
         names = [name for it in axes.values() for name in (*it.dims, *it.places)]
         if len(set(names)) < len(names):
             raise BadInput(f"a mesh's axes and coordinates need different names, not {names}")
+        for each in axes.values():
+            each.siblings = [it for it in axes.values() if it is not each]
         return axes
 
     def _costs(self, cost: ArrayLike) -> Array:

@@ -1,18 +1,18 @@
 """Periodic output as compressed, sharded Zarr v3 (`journal/zarr-output.md`), or as NetCDF.
 
-A record goes through three steps. Two launches gather it in a few tiles, which keep it in a staging
-field that checkpoints hold like any other, and start writing it in the background. The next such
-launch makes sure that it is on disk, writing it from the staging field if need be. Once that is
-committed, the driver moves its files into place and lengthens the time axis. Until then readers
-cannot see the record, whole or not.
+Two launches gather a record in a few tiles, which keep it in a staging field that checkpoints hold
+like any other, and start writing it in the background. Once they are committed and all its files
+are there, the driver moves those into place and lengthens the time axis. Until then readers cannot
+see the record, whole or not. A fault may lose the background write, so the next record's launch
+makes sure of it, and writes it from the staging field if need be.
 """
 
 from __future__ import annotations
 
+import json
 import math
 import sys
 import threading
-from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from functools import cache, partial
 from pathlib import Path
@@ -20,12 +20,15 @@ from typing import Any
 
 import numpy as np
 
+from stencil._driver import signals
 from stencil._driver.core import JobCore
-from stencil._io import cf, records, store
+from stencil._io import cf, leftovers, records, store
+from stencil._io.calendars import encode_time
 from stencil._io.description import Options, describe
-from stencil._io.manifest import UNNAMED, Export, Newcomer
+from stencil._io.manifest import UNNAMED, Export, Newcomer, Note
 from stencil._io.netcdf_files import Pattern
 from stencil._io.netcdf_store import NetcdfStore
+from stencil._io.publisher import Due, Publisher
 from stencil._io.stages import Stages
 from stencil._shipping import files
 from stencil.errors import BadInput, Error
@@ -33,9 +36,10 @@ from stencil.fields import LocalField, TiledField
 from stencil.launches import Uncompared, halo, write
 from stencil.task import WHOLE_TASK
 from stencil.topologies import Gather
-from stencil.values import Value
+from stencil.values import Value, Variable
 
-_PUBLISH_EVERY_S = 0.1
+_NOTE = "stencil output"
+"""The name of the label that holds an output's `Note`."""
 
 
 class Output:
@@ -87,11 +91,20 @@ class Output:
                 # The job is sound, and can go on once its folder is back.
                 job._native.leave(None)
             raise
+        # An export holds its staged record as bare bytes, in the order of the exported script.
+        names = [it.name for it in fields]
+        order = [*map(names.index, self._store.in_order(names))]
+        self._fields = [fields[it] for it in order]
+        self._variables = [self._variables[it] for it in order]
         self._id = self._store.manifest.id
         self._is_resumed = newcomer.has_exported(self._store.manifest)
         self._is_loading = self._is_resumed and export is not None and not export.is_loaded
-        self._is_owner, self._tenure = False, Uncompared(newcomer.early_tenure)
-        if self._store.is_inherited and export and not export.is_loaded and _is_repeating(job):
+        self._tenure, self._closing = Uncompared(newcomer.early_tenure), threading.Event()
+        self._publisher = Publisher(job._native, self._store, self._closing)
+        self._first_start: float | None = None
+        """When the first mean begins, if not at `start`. The store is told once it is taken."""
+        heir, is_anothers = self._store.heir, self._store.is_inherited or self._store.is_replacing
+        if is_anothers and export and not export.is_loaded and _is_repeating(job):
             # A resume that is refused must leave the store to the job that has it.
             self._declare_stages()
             job._heirs.append(self)
@@ -103,18 +116,17 @@ class Output:
         else:
             self._take_over()
             self._declare_stages()
+        self._skips_set_up = newcomer.skips_set_up
+        note = Note(path, newcomer.skips_set_up, heir.parent, heir.parted)
+        job._native.label(self._staged._handle, [(_NOTE, json.dumps(note._asdict()))])
         self._choose_writers()
         self._written = self._settled = 0
-        self._has_sample = self._has_begun = self._has_left_out = False
+        self._may_lack_samples = False
+        """Whether the next mean's samples may all be from before the export."""
+        self._has_sample = self._has_begun = self._has_left_out = self._is_torn = False
         self._time_left_out: float | None = None
         self._is_sample_left_out = False
         """The last record from before a new store's export, and whether samples have followed."""
-        # Once more iterations than the first number are committed, the second is safe to publish.
-        self._due: deque[tuple[int, int]] = deque()
-        self._committed = 0
-        self._trouble: Error | None = None
-        self._closing = threading.Event()
-        self._publisher = threading.Thread(target=self._publish_until_closed, daemon=True)
         self._publisher.start()
 
     def sample(self, weight: Value | float = 1.0) -> None:
@@ -124,6 +136,8 @@ class Output:
         """
         if not self._is_mean:
             raise BadInput(f"only an output with mean=True is sampled, and {self.path} has not")
+        if self._is_in_skipped_set_up and self._store.manifest.lacks_set_up:
+            return
         sums = map(write, self._sums)
         self._launch(records.sample_output, weight, *sums, *self._fields)
         self._has_sample = True
@@ -138,16 +152,23 @@ class Output:
         record before. Neither the driver nor the workers wait for the disk, unless it has not yet
         taken the record before.
         """
-        if self._trouble:
-            raise self._trouble
+        if self._publisher.trouble:
+            raise self._publisher.trouble
+        if self._is_torn:
+            self._job._native.wait_for_issued()  # This raises if it is the job that has ended.
+            raise BadInput(f"an earlier write to {self.path} was cut short; name a new output")
         if self._job._native.is_in_loop():
             raise BadInput("cannot write output inside a repeat loop or a branch; do it afterwards")
         time = self._job.iteration if time is None else time
-        time = time if isinstance(time, Value) else cf.encode_time(time, self._time_attrs, "`time`")
-        if self._is_resumed and self._job._native.is_before_restart_point():
-            # This is the script's set-up, whose records the exported job has written.
+        time = time if isinstance(time, Value) else encode_time(time, self._time_attrs, "`time`")
+        if isinstance(held := time._peek() if isinstance(time, Variable) else time, Value):
+            # This refuses a value that the second launch would, such as another job's.
+            self._job._native.is_known(held._operand())
+        if self._is_in_skipped_set_up and (self._is_resumed or self._store.manifest.lacks_set_up):
             return
         if self._is_mean and not self._has_sample:
+            if self._may_lack_samples and not self._written:
+                return self._start_at(math.nan if isinstance(time, Value) else time)
             raise BadInput(f"a record of {self.path} would be the mean of nothing; call sample()")
         self._begin()
         if self._is_left_out:
@@ -156,9 +177,14 @@ class Output:
             self._is_sample_left_out = False
         elif self._is_mean and not self._written:
             self._start_after_left_out()
-        self._has_sample = False
         for field in self._sums[1:] or self._fields:
-            self._job._native.checksum(field._handle, None)
+            checksum = self._job._native.checksum(field._handle, None)
+        with signals.held():
+            self._stage(time, checksum)
+
+    def _stage(self, time: Value | float, checksum: Any) -> None:
+        """Makes a record's two launches. The first alone would spoil the next record."""
+        self._is_torn, self._has_sample = True, False
         if self._is_mean:
             self._launch(records.send_mean, write(self._parts), *map(write, self._sums))
         else:
@@ -169,26 +195,41 @@ class Output:
         record = records.LEFT_OUT if self._has_left_out else self._written
         self._launch(records.write_output, record, time, inbox, staged, self._tenure)
         self._note_settled()
-        self._written += not self._has_left_out
+        if not self._has_left_out:
+            tenure = self._tenure if self._has_begun else None
+            self._publisher.add(Due(self._job.iteration, self._written, True, tenure, checksum))
+            self._written += 1
+        self._is_torn = False
 
     def flush(self) -> None:
         """Waits until every record is on disk and can be read."""
         self._settle()
         self._job._native.wait()
         # A script that repeats its export's record may read what that has flushed.
-        if self._is_owner or self._store.manifest.shown < self._settled:
+        if self._publisher.is_owner or self._store.manifest.shown < self._settled:
             self._take_over()
             self._store.publish(self._settled)
-        self._trouble = None
+        self._publisher.trouble = None
 
     @property
     def _is_left_out(self) -> bool:
         return self._job.iteration < self._store.manifest.first_iteration
 
+    @property
+    def _is_in_skipped_set_up(self) -> bool:
+        """Whether the script is setting up a resumed job, whose export is from after that."""
+        return self._skips_set_up and self._job._native.is_before_exported_loop()
+
     def _take_over(self) -> None:
-        if not self._is_owner:
+        if not self._publisher.is_owner:
+            # Another store may yet refuse the resume, and then nothing must have been deleted.
+            for other in self._job._outputs if self._store.is_replacing else ():
+                if other._is_resumed:
+                    other._begin()
             self._store.take_over()
-            self._is_owner, self._tenure = True, Uncompared(self._store.manifest.tenure)
+            self._publisher.is_owner, self._tenure = True, Uncompared(self._store.manifest.tenure)
+            if self._first_start is not None:
+                self._start_at(self._first_start)
 
     def _start_after_left_out(self) -> None:
         """Finds when the first mean begins, if the script has sampled before its store's export."""
@@ -201,14 +242,15 @@ class Output:
             self._start_at(before)
 
     def _start_at(self, time: float) -> None:
-        if self._store.manifest.start is None and not self._store.manifest.shown:
-            self._store.start_at(time)
-            if math.isnan(time):
+        self._first_start, manifest = time, self._store.manifest
+        if self._publisher.is_owner and manifest.start in (None, "nan") and not manifest.shown:
+            if math.isnan(time) and manifest.start is None:
                 print(
                     f"the first mean in {self.path} covers only the time since the export, which "
                     "is not known, so its lower bound is NaN, or among dates its upper one",
                     file=sys.stderr,
                 )
+            self._store.start_at(time)
 
     def _declare_stages(self) -> None:
         """Their names tie the job's record and its exports to the store."""
@@ -245,6 +287,7 @@ class Output:
         if not self._has_begun and not self._job._native.is_next_recorded():
             if self._is_loading and self._settled < self._written:
                 self._check_writers()
+            self._store.check_count(self._written)
             self._take_over()
             self._store.begin_at(self._settled)
             self._has_begun = True
@@ -276,19 +319,23 @@ class Output:
         if not self._job._native.is_open_block_recorded():
             self._begin()
         self._settled = self._written
-        self._due.append((self._job.iteration, self._settled))
+        self._publisher.add(Due(self._job.iteration, self._settled))
 
     @property
-    def _counts(self) -> tuple[int, int]:
+    def _counts(self) -> tuple[int, ...]:
         """What a restart point saves of it."""
-        return self._written, self._settled
+        return self._written, self._settled, self._may_lack_samples and not self._has_sample
 
-    def _restore(self, saved: Mapping[str, tuple[int, int]], starts: Sequence[float]) -> None:
+    def _restore(self, saved: Mapping[str, tuple[int, ...]], starts: Sequence[float]) -> None:
         """Goes on from a restart point, given its outputs' counts by id, and its means' starts."""
-        if (counts := self._store.manifest.counts_in(saved)) is not None:
-            self._written, self._settled = counts
-            self._has_sample = True  # As far as this driver can tell.
-            self._due.append((self._job.iteration, self._settled))
+        counts = self._store.manifest.counts_in(saved)
+        self._may_lack_samples = counts is None or (any(counts[2:]) and not counts[0])
+        if counts is not None:
+            self._written, self._settled = counts[:2]
+            self._has_sample = not self._may_lack_samples  # As far as this driver can tell.
+            self._publisher.add(
+                Due(self._job.iteration, self._settled, self._settled < self._written)
+            )
         elif self._is_resumed:
             raise BadInput(
                 f"the saved state does not say how many records {self.path} had; call "
@@ -302,20 +349,16 @@ class Output:
             self._start_at(math.nan)
         self._choose_writers()
 
-    def _publish_until_closed(self) -> None:
-        while not self._closing.wait(_PUBLISH_EVERY_S):
-            try:
-                self._publish_committed()
-                self._trouble = None
-            except Error as error:
-                self._trouble = error
+    def _on_waited(self) -> None:
+        if self._has_begun:
+            self._publisher.on_waited()
 
-    def _publish_committed(self) -> None:
-        committed = self._job.committed
-        while self._due and self._due[0][0] < committed:
-            self._committed = self._due.popleft()[1]
-        if self._is_owner:
-            self._store.publish(self._committed)
+    def _salvage(self) -> None:
+        """Shows all that is committed, before a job that does not finish gives up its workers.
+
+        It launches nothing, since a driver that continues the job would not repeat that.
+        """
+        self._publisher.drain()
 
     def _finish(self) -> None:
         """Leaves the flushed store as it is to stay, while trouble can still fail the job."""
@@ -333,11 +376,25 @@ class Output:
         return True
 
     def _close(self, finished: bool) -> None:
-        self._closing.set()
-        self._publisher.join()
-        self._publish_committed()
-        if finished and self._is_owner:
-            self._store.tidy()
+        self._publisher.stop()
+        self._publisher.publish()
+        if self._publisher.is_owner:
+            self._store.release()
+            if finished:
+                self._store.tidy()
+
+
+class Dropped:
+    """Stands among a resumed job's heirs for the exported outputs that it does not declare."""
+
+    def __init__(self, job: JobCore) -> None:
+        self._job = job
+
+    def _take_over(self) -> None:
+        newcomer = _newcomer(self._job, False)
+        if export := newcomer.export:
+            for id in sorted(export.notes.keys() - {*newcomer.others}):
+                leftovers.publish(export, id)
 
 
 def take_inheritance(job: JobCore) -> None:
@@ -359,7 +416,12 @@ def _newcomer(job: JobCore, overwrite: bool) -> Newcomer:
     if exported := native.exported():
         author = exported[0]
         name, series = (f"{author[0]:016x}", author[1]) if author else (UNNAMED, 0)
-        export = Export(name, series, *exported[1:], job.committed <= exported[1])
+        labels = native.exported_labels()
+        notes = {id: Note(**json.loads(it)) for id, label, it in labels if label == _NOTE}
+        export = Export(name, series, *exported[1:], job.committed <= exported[1], notes)
+    # If the exported job left out its set-up's writes, so must a script that repeats its record.
+    was_skipped = export and any(it.skips_set_up for it in export.notes.values())
+    is_skipped = bool(was_skipped) or native.is_before_restart_point()
     others = [output._id for output in job._outputs]
     return Newcomer(
         job._identity,
@@ -369,4 +431,5 @@ def _newcomer(job: JobCore, overwrite: bool) -> Newcomer:
         others,
         is_repeated,
         native.confirm_driver,
+        is_skipped and native.is_before_exported_loop(),
     )

@@ -7,7 +7,9 @@ reads from each of the source's. A call is then one launch, whose halos are thos
 from __future__ import annotations
 
 import itertools
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from contextlib import ExitStack
+from functools import partial
 from math import prod
 from typing import TypeAlias
 
@@ -40,13 +42,17 @@ class Regridder(TopologyCore, Described):
         align: bool,
     ) -> None:
         weights, *sides = Weights.scan(path)
-        source, target = (_End(job, *it, align) for it in zip(ends, sides, strict=True))
+        with ExitStack() as learning:
+            for grid in (getattr(it, "grid", it) for it in ends):
+                if isinstance(grid, Grid):
+                    learning.enter_context(grid._axes.undone_on_error())
+            source, target = (_End(job, *it, align) for it in zip(ends, sides, strict=True))
+            plan = _Plan(weights.links_to(target.numbers()), source, target)
+            if land is None:
+                plan.refuse_land(path)
         self._job, self._path, self._source, self._target = job, path, source, target
         self._keeps_gaps = fill is None
         self._options = self._keeps_gaps, *(0.0 if it is None else float(it) for it in (fill, land))
-        plan = _Plan(weights.links_to(target.numbers()), source, target)
-        if land is None:
-            plan.refuse_land(path)
         tables = {partition: plan.table_for(partition) for partition in target.grid.partitions}
         self._handle = job._native.index_lists(plan.counts, plan.lists)
         names = (f"{DERIVED}weights {number}" for number in itertools.count())
@@ -54,7 +60,9 @@ class Regridder(TopologyCore, Described):
         self._tables = LocalField(job, name, np.int64, None)
         self._tables.upload(tables)
         self._halos: dict[str, Use] = {}
+        self._kernels: dict[object, Callable[..., None]] = {}
         source.grid._is_regridded = target.grid._is_regridded = True
+        job._label_fields()
 
     def __call__(self, source: TiledField, target: TiledField | Use) -> None:
         """Has the workers map `source` onto `target`, level by level, and does not wait.
@@ -77,7 +85,21 @@ class Regridder(TopologyCore, Described):
         # Prepared launches are looked up by their arguments.
         halos = self._halos.setdefault(read.name, Use(_Listed(read), False, self))
         split = sum(1 << axis for axis in written._layout.split)
-        self._job.launch(regrid, WHOLE_TASK, halos, self._tables, use, split, *self._options)
+        kernel = self._kernel_for(read, written)
+        self._job.launch(kernel, WHOLE_TASK, halos, self._tables, use, split, *self._options)
+
+    def _kernel_for(self, read: TiledField, written: TiledField) -> Callable[..., None]:
+        """`regrid`, with the levels put in the order of the target's."""
+        if not (levels := _levels(read._layout)) or not read._dims:
+            return regrid
+        ours, theirs = read.grid._axes, written.grid._axes
+        given, wanted = _level_dims(read), _level_dims(written) or _level_dims(read)
+        if (key := (given, wanted, levels, len(ours.landmarks), theirs.dims)) not in self._kernels:
+            what = f"the levels that were regridded from `{read.name}`"
+            found = theirs.match_levels(wanted, ours.labels_along(given), what)
+            order = None if found is None else found.take(np.arange(prod(levels)).reshape(levels))
+            self._kernels[key] = regrid if order is None else partial(regrid, order=order.ravel())
+        return self._kernels[key]
 
     def _facts(self) -> dict[str, object]:
         return {"weights": self._path, "source": self._source.shape, "target": self._target.shape}
@@ -108,7 +130,7 @@ class _End:
         self._layout = Layout(self.shape, self._kinds, self.grid._periodic, 0, False)
         self._what, axes = side.what, self.grid._axes if align else None
         given = f"the {'field' if is_field else 'one'} given for it"
-        self._stored_shape, self._alignment = side.match(self.shape, axes, given)
+        self._stored_shape, self._alignment = side.match(self.shape, axes, given, not is_field)
 
     def numbers(self) -> Array:
         """The number that the file gives to each point."""
@@ -203,22 +225,33 @@ def regrid(
     keeps_gaps: bool,
     fill: float,
     land: float,
+    order: Array | None = None,
 ) -> None:
-    """The kernel of every regridder. `split` has a bit for each axis of `tile` that is split."""
+    """The kernel of every regridder. `split` has a bit for each axis of `tile` that is split.
+
+    `order` has the source's level for each of the target's, unless they are in order.
+    """
     tile = tile.transpose(sorted(range(tile.ndim), key=lambda axis: split >> axis & 1))
     shape, levels = tile.shape[-split.bit_count() :], prod(tile.shape[: -split.bit_count()])
     end = 1 + 3 * table[0]
     (targets, sources, factors), gaps = table[1:end].reshape(3, table[0]), table[end:]
     items = np.concatenate([*halos.values(), np.full(levels, land)]).reshape(-1, levels)
-    mapped = Links(shape, targets, sources, factors.view(float)).sums(np.ascontiguousarray(items.T))
-    if gaps.size:
-        mapped[:, gaps] = tile.reshape(levels, -1)[:, gaps] if keeps_gaps else fill
+    items = items if order is None else items[:, order]
+    links = Links(shape, targets, sources, factors.view(float))
+    mapped = links.sums(np.ascontiguousarray(items.T))
+    if keeps_gaps:
+        # So does land, which may hold ghost cells.
+        np.copyto(mapped, tile.reshape(levels, -1), where=links.unlinked())
+    else:
+        mapped[:, gaps] = fill
     tile[...] = mapped.reshape(tile.shape)
 
 
 def _location(mesh: Mesh, side: Side) -> Grid:
     """The nodes, faces or edges of `mesh`, whichever `side` has as many of."""
-    fitting = [on for on, count in mesh.counts.items() if side.shape == (count,)]
+    fitting = [
+        on for on, count in mesh.counts.items() if side.shaped_like((count,)).shape == (count,)
+    ]
     if len(fitting) != 1:
         raise BadInput(
             f"{side.what} has {f'shape {side.shape}' if side.shape else 'no stated shape'}, which "
@@ -229,6 +262,10 @@ def _location(mesh: Mesh, side: Side) -> Grid:
 
 def _kinds(layout: Layout) -> tuple[str, ...]:
     return tuple(layout.kinds[axis] for axis in layout.split)
+
+
+def _level_dims(field: TiledField) -> tuple[str, ...]:
+    return tuple(dim for axis, dim in enumerate(field._dims) if axis not in field._layout.split)
 
 
 def _levels(layout: Layout) -> tuple[int, ...]:

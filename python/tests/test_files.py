@@ -142,7 +142,7 @@ def test_records_appear_while_the_job_runs(job, tmp_path):
     for _ in job.steps(3):
         output.write()
     job.wait()
-    wait_for(lambda: len(opened(output.path).time) == 2)
+    wait_for(lambda: len(opened(output.path).time) == 3)
     output.flush()
     assert opened(output.path).time.values.tolist() == [0, 1, 2]
 
@@ -150,6 +150,7 @@ def test_records_appear_while_the_job_runs(job, tmp_path):
 def test_a_record_whose_background_write_was_lost_is_written_from_its_stage(job, tmp_path):
     u = job.grid((5,), (2,)).field("u", 7.0)
     output = job.output(tmp_path / "out", u)
+    output._publisher.stop()  # It would show the record before its files can be lost.
     output.write()
     u.upload(0)
     job.wait()

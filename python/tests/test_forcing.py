@@ -186,7 +186,7 @@ def test_each_file_is_decoded_and_aligned_by_itself(job):
     [
         ("noleap", None, 3),
         ("365_day", "noleap", 3),
-        (None, "noleap", 3),
+        (None, "noleap", 4),
         ("360_day", None, 4),
         ("all_leap", None, 4),
         ("julian", "standard", 4),
@@ -199,7 +199,7 @@ def test_calendars(grid, own, models, march):
     same(wind.at(0).fetch(), WIND[march])
     same(wind.at(date(2000, 3, 2)).fetch(), WIND[march + 1])
     # A model that has no leap day skips its record.
-    same(wind.at(-12).fetch(), linear(WIND[[march - 1 - (own == "standard"), march]], 0.5))
+    same(wind.at(-12).fetch(), linear(WIND[[march - 1 - (own in ("standard", None)), march]], 0.5))
     if "noleap" in (own, models):
         with pytest.raises(stencil.BadInput, match="which the calendar noleap lacks"):
             wind.at(date(2000, 2, 29))

@@ -71,7 +71,8 @@ pub struct AxisLabel {
     /// What it is called.
     pub name: String,
     /// The order of its coordinates, as far as that is known, in words: first the direction, and
-    /// then any seam, as in "ascending with its seam near -180 degrees".
+    /// then any seam, as in "ascending with its seam near -180 degrees". Clauses on its other
+    /// coordinates may follow, as in "; latitudes ascending; names:tracer salt temp".
     pub order: String,
 }
 

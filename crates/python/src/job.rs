@@ -485,6 +485,10 @@ impl Job {
         Ok(self.driver()?.job.would_stall(value.0))
     }
 
+    fn is_known(&self, value: Value) -> PyResult<bool> {
+        self.call(|job| job.is_known(value.0))
+    }
+
     fn next_random_stream(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
         match self.call(client::Job::next_random_stream)? {
             client::Param::Literal(number) => number.u64().into_py_any(py),
@@ -560,6 +564,20 @@ impl Job {
         }))
     }
 
+    /// The name of each of that export's labelled fields, and the label of its first axis.
+    fn exported_labels(&self) -> PyResult<Vec<(String, String, String)>> {
+        let job = &self.driver()?.job;
+        let fields = job.origin().into_iter().flat_map(|it| &it.contents.description.fields);
+        let labels = fields.filter_map(|it| {
+            Some((it.name.clone(), it.dims.first()?.clone(), it.orders.first()?.clone()))
+        });
+        Ok(labels.collect())
+    }
+
+    fn is_before_exported_loop(&self) -> PyResult<bool> {
+        Ok(self.driver()?.job.is_before_exported_loop())
+    }
+
     fn begin_after_export(&self, name: String) -> PyResult<()> {
         self.driver()?.job.begin_after_export(name);
         Ok(())
@@ -627,11 +645,11 @@ impl Job {
 
     /// Puts a hash of `field` in the job's record, so that a replay which changes it fails the job.
     /// With `between`, only the partitions from one id to another count.
-    fn checksum(&self, field: Field, between: Option<(u32, u32)>) -> PyResult<()> {
+    fn checksum(&self, field: Field, between: Option<(u32, u32)>) -> PyResult<Option<Value>> {
         let Driver { job, checksum, .. } = &mut *self.driver()?;
         // The reference run has no replays, and nothing can leave a job from inside a loop.
         if job.id().is_none() || job.is_in_loop() {
-            return Ok(());
+            return Ok(None);
         }
         let kernel = match *checksum {
             Some(kernel) => kernel,
@@ -640,7 +658,8 @@ impl Job {
         let (first, last) = between.unwrap_or((0, u32::MAX));
         let launch = client::Launch::new(kernel).reads(field.0).reduce(Reduce::Sum);
         let launch = launch.param(i64::from(first)).param(i64::from(last));
-        blocking(|| job.launch(&client::Launch { whole_tiles: true, ..launch })).map(drop)
+        let values = blocking(|| job.launch(&client::Launch { whole_tiles: true, ..launch }))?;
+        Ok(values.first().copied().map(Value))
     }
 
     fn fetch<'py>(

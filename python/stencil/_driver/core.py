@@ -76,6 +76,8 @@ class JobCore(Described):
         new one, so that no rollback has that kernel read the file again.
         """
         self._native.wait_for_files()
+        for output in self._outputs:
+            output._on_waited()
 
     def end_iteration(self) -> None:
         """Ends an iteration, in a loop that does not use `steps`. Progress counts these."""
@@ -222,9 +224,12 @@ class GridCore(TopologyCore):
     def _describe_in(self, contents: Contents, fields: Any) -> None:
         """Adds to an output of these fields whatever readers need besides coordinates."""
 
-    def _conflict(self, other: Self, does_reduce: bool) -> str | None:
-        """Why one launch cannot take fields of both grids, and what to do about it."""
-        if difference := self._axes.conflict(other._axes):
+    def _conflict(self, other: Self, does_reduce: bool, dims: set[str]) -> str | None:
+        """Why one launch cannot take fields of both grids, and what to do about it.
+
+        Both have fields with these `dims` there.
+        """
+        if difference := self._axes.conflict(other._axes, dims):
             return f"{difference}; declare the grids with their dims and coords in one order"
         lands = [grid._land for grid in (self, other) if grid._land is not None]
         if does_reduce and len(lands) == 2 and not np.array_equal(lands[0], lands[1]):
@@ -232,4 +237,6 @@ class GridCore(TopologyCore):
                 "have different masks, so it is not known which land to leave out; write the "
                 "terms to a field, and reduce that in a launch of its own"
             )
+        if self.shape == other.shape:
+            self._axes.join(other._axes, dims)
         return None

@@ -73,8 +73,16 @@ def end_all(error: BaseException | None) -> None:
             raise
 
 
+def _was_typed(error: BaseException) -> bool:
+    """Whether it ended only a notebook's cell, or a line at a prompt."""
+    if "IPython" in sys.modules and (shell := sys.modules["IPython"].get_ipython()):
+        return hasattr(shell, "kernel") or getattr(shell.parent, "interact", False)
+    frames = traceback.extract_tb(error.__traceback__, limit=1)
+    return hasattr(sys, "ps1") and all(it.filename.startswith("<") for it in frames)
+
+
 def _what_ended_the_script() -> BaseException:
-    if (raised := getattr(sys, "last_value", None)) is not None:
+    if (raised := getattr(sys, "last_value", None)) is not None and not _was_typed(raised):
         return cast(BaseException, raised)
     # If a frame has moved on since, it may have caught that exit and raised another.
     if _last_exit and all(frame.f_lasti == at for frame, at in _last_exit[1]):

@@ -24,7 +24,12 @@ _SAMPLES = 16
 """A coordinate with two axes is compared at so many indices along each. With an even number, those
 lie symmetrically, so reversing the samples gives the samples of the reversed coordinate."""
 _KEPT_ITEMS_MAX = 1 << 24
-_STAGGERED_CELLS_MAX = 0.75
+_STAGGERED_CELLS_MAX, _CENTRED_CELLS_MAX = 0.75, 0.1
+"""How far points typically lie from their counterparts, if they may be staggered, and if not."""
+_STRAY_SHARES_MAX = {"latitude": 0.03, "longitude": 0.2}
+"""The share of points that may lie over a cell away. Longitudes change abruptly near a pole."""
+_BLANKS = 0, -1
+"""Some models write these, or a huge number, in place of the coordinates of land."""
 
 
 class Landmark(NamedTuple):
@@ -77,6 +82,16 @@ class Landmark(NamedTuple):
         """Whether the two have one name and lie along the same axes."""
         return self.name == other.name and {*self.axes} == {*other.axes}
 
+    @property
+    def is_numeric(self) -> bool:
+        return self.values.dtype.kind in "iuf"
+
+    def line(self, axis: str) -> Array:
+        """Its values along one axis, in the middle of any other."""
+        lengths = zip(self.axes, self.values.shape, strict=True)
+        index = tuple(slice(None) if it == axis else length // 2 for it, length in lengths)
+        return np.asarray(self.values[index], float)
+
     def samples(self, axes: Sequence[str]) -> Array:
         """Its samples, arranged to broadcast along `axes`."""
         values = self.values[np.ix_(*map(_sampled, self.values.shape))].astype(float)
@@ -85,7 +100,7 @@ class Landmark(NamedTuple):
 
 
 def orient(
-    known: list[Landmark],
+    known: Sequence[Landmark],
     given: Sequence[Coordinate],
     names: Mapping[str, str],
     split: Mapping[str, str],
@@ -93,16 +108,25 @@ def orient(
     settled: Collection[str],
     what: str,
 ) -> None:
-    """Adds to `picks` what puts the `given` coordinates in the order of the `known` ones, and adds
-    the new ones to those. The order along the `settled` axes is decided already."""
+    """Adds to `picks` what puts the `given` coordinates in the order of the `known` ones.
+    The order along the `settled` axes is decided already."""
     given = [it for it in given if len(it.dims) in (1, 2) and all(it.shape)]
+    _undo_roll(known, given, names, split, picks, settled)
+    curved = {coordinates.geographic_kind(it.name, it.attrs) for it in given if len(it.dims) == 2}
     # The second pass refuses coordinates that call for different orders.
     for is_checking in (False, True):
         has_turned = False
         for each in given:
             laid = Landmark.of(each, names, split, picks, keep=False)
             earlier = _counterpart(known, laid)
-            if earlier is None or (turns := _turns(earlier, laid)) == {}:
+            if earlier is None:
+                continue
+            # The coordinates of a curvilinear grid's own axes are only nominal.
+            is_nominal = (not laid.is_auxiliary and laid.kind in curved) or any(
+                not it.is_auxiliary and it.axes[0] in map(split.get, settled)
+                for it in (earlier, laid)
+            )
+            if (turns := _turns(earlier, laid, is_nominal)) == {}:
                 continue
             # Degrees under another name may measure something else, such as the size of a cell.
             if turns is None and laid.name != earlier.name and {*laid.dims} <= {*settled}:
@@ -117,10 +141,76 @@ def orient(
             has_turned = True
         if not has_turned:
             break
+
+
+def _undo_roll(
+    known: Sequence[Landmark],
+    given: Sequence[Coordinate],
+    names: Mapping[str, str],
+    split: Mapping[str, str],
+    picks: Picks,
+    settled: Collection[str],
+) -> None:
+    """Adds to `picks` what moves the seam of the given longitudes to that of the known ones, if
+    either has two axes. `orient` then checks the result."""
     for each in given:
-        dims = {names[it] for it in each.dims}
-        if not any(it.name == each.name and {*it.dims} == dims for it in known):
-            known.append(Landmark.of(each, names, split, picks, keep=True))
+        if coordinates.geographic_kind(each.name, each.attrs) != "longitude":
+            continue
+        earlier = _counterpart(known, laid := Landmark.of(each, names, split, picks, keep=False))
+        if not earlier or len(earlier.axes + laid.axes) < 3 or _turns(earlier, laid) is not None:
+            continue
+        laid = Landmark.of(each, names, split, picks, keep=True)
+        for dim, axis in zip(laid.dims, laid.axes, strict=True):
+            is_free = dim not in (*settled, *picks) and axis in earlier.axes
+            if is_free and earlier.is_whole and laid.is_whole and direction(earlier, axis):
+                ours, theirs = earlier.line(axis), laid.line(axis)
+                start = np.argmin(abs(coordinates.within_half_a_turn(theirs - ours[0])))
+                way = direction(earlier, axis) * direction(laid, axis)
+                if way and ours.size == theirs.size:
+                    picks[dim] = (start + way * np.arange(ours.size)) % ours.size
+
+
+def direction(landmark: Landmark, axis: str) -> int:
+    """1 if a coordinate mostly grows along this axis, -1 if it falls, and 0 if it varies more
+    along its other one, or in no one way."""
+    steps = _steps(landmark, landmark.axes.index(axis))
+    steps = steps[np.isfinite(steps)]
+    if not steps.size or 2 * np.median(abs(steps)) < _cell_size(landmark):
+        return 0
+    way = np.mean(np.sign(steps))
+    return int(np.sign(way)) if abs(way) > 0.7 else 0
+
+
+def off_centre(known: Sequence[Landmark], given: Sequence[Landmark]) -> Landmark | None:
+    """A given latitude or longitude that lies only beside the known ones, if there is one."""
+
+    def lies_on(earlier: Landmark, each: Landmark) -> bool:
+        axes = [*dict.fromkeys(each.axes + earlier.axes)]
+        error = _typical(each.samples(axes) - earlier.samples(axes), each.kind)
+        return not error > _CENTRED_CELLS_MAX * _cell_size(earlier) > 0
+
+    for each in (it for it in given if it.kind):
+        lengths = dict(zip(each.axes, each.shape, strict=True))
+        alike = [
+            it
+            for it in known
+            if it.kind == each.kind or (it.axes == each.axes and not it.is_auxiliary)
+            if it.shape == tuple(map(lengths.get, it.axes, it.shape)) and it.is_numeric
+        ]
+        if alike and not any(lies_on(it, each) for it in alike):
+            return each
+    return None
+
+
+def is_reordered(name: str, dims: Sequence[str], attrs: Attributes, old: Array, new: Array) -> bool:
+    """Whether the `new` items of a coordinate are its `old` ones in another order."""
+    same = dict(zip(dims, dims, strict=True))
+    both = (Coordinate.holding(name, dims, it, attrs) for it in (old, new))
+    earlier, laid = (Landmark.of(it, same, same, {}, keep=True) for it in both)
+    rolls: Picks = {}
+    _undo_roll([earlier], [Coordinate.holding(name, dims, new, attrs)], same, same, rolls, ())
+    rolled = Landmark.of(Coordinate.holding(name, dims, new, attrs), same, same, rolls, keep=False)
+    return bool(_turns(earlier, laid) or (rolls and _turns(earlier, rolled) is not None))
 
 
 def disagree(ours: Sequence[Landmark], theirs: Sequence[Landmark]) -> str | None:
@@ -133,17 +223,17 @@ def _counterpart(known: Sequence[Landmark], given: Landmark) -> Landmark | None:
     """`Axes` itself compares the coordinates that are not auxiliary with each other."""
     others = [it for it in known if it.is_auxiliary or given.is_auxiliary]
     alike = [it for it in others if given.kind and it.kind == given.kind]
+    alike.sort(key=lambda it: -len(it.axes))
     return next(iter([it for it in others if it.is_same(given)] or alike), None)
 
 
-def _turns(known: Landmark, given: Landmark) -> Picks | None:
+def _turns(known: Landmark, given: Landmark, is_nominal: bool = False) -> Picks | None:
     """What puts `given` in the order of `known`, or None if they are different places or names."""
     lengths = dict(zip(known.axes, known.shape, strict=True))
     if any(abs(lengths.get(it, n) - n) > 1 for it, n in zip(given.axes, given.shape, strict=True)):
         return {}
     if len(known.axes) + len(given.axes) > 2:
-        is_numeric = {known.values.dtype.kind, given.values.dtype.kind} <= set("iuf")
-        return _flips(known, given) if is_numeric else {}
+        return _flips(known, given, is_nominal) if known.is_numeric and given.is_numeric else {}
     if known.axes != given.axes:
         return None
     if given.kind:
@@ -156,7 +246,7 @@ def _turns(known: Landmark, given: Landmark) -> Picks | None:
     return {given.dims[0]: np.array(found)} if found else {}
 
 
-def _flips(known: Landmark, given: Landmark) -> Picks | None:
+def _flips(known: Landmark, given: Landmark, is_nominal: bool) -> Picks | None:
     """`_turns` for coordinates of which one has two axes. Their points may be staggered."""
     axes = [*dict.fromkeys(given.axes + known.axes)]
     ours, theirs = known.samples(axes), given.samples(axes)
@@ -167,28 +257,47 @@ def _flips(known: Landmark, given: Landmark) -> Picks | None:
     cell = _cell_size(known)
     if not given.kind and errors[best] > coordinates.TOLERANCE * cell:
         return {}
-    # The coordinates of a curvilinear grid's own axes are only nominal.
-    is_exact = known.is_auxiliary and given.is_auxiliary
-    if is_exact and errors[best] > _STAGGERED_CELLS_MAX * cell > 0:
+    apart = np.flip(theirs, choices[best]) - ours
+    is_far = errors[best] > _STAGGERED_CELLS_MAX * cell
+    if given.kind:
+        planes = ((known, ours), (given, np.flip(theirs, choices[best])))
+        for items in (items for it, items in planes if len(it.axes) == 2):
+            apart = np.where(np.isin(items, _BLANKS) | (abs(items) > 720), np.nan, apart)
+        # Two grids may share most of their points, as a tripolar one does with a regular one.
+        widest = sum(_widest(_steps(known, axis)) for axis in range(len(known.axes)))
+        strays = _sizes(apart, given.kind) > widest
+        is_far = is_far or strays.sum() > _STRAY_SHARES_MAX[given.kind] * apart.size
+    if is_far and cell > 0 and not is_nominal:
         return None
     return {given.dims[axis]: np.arange(given.shape[axis])[::-1] for axis in choices[best]}
 
 
 def _cell_size(landmark: Landmark) -> float:
     """How much a coordinate typically changes across a cell, summed over its axes."""
-    samples, size = landmark.samples(landmark.axes), 0.0
-    for axis, length in enumerate(landmark.shape):
-        _, distinct = np.unique(_sampled(length), return_index=True)
-        step = _typical(np.diff(samples.take(distinct, axis), axis=axis), landmark.kind)
-        size += step * (distinct.size - 1) / max(length - 1, 1)
-    return size
+    return sum(_typical(_steps(landmark, axis), None) for axis in range(len(landmark.axes)))
+
+
+def _steps(landmark: Landmark, axis: int) -> Array:
+    """How much a coordinate grows across a cell along one of its axes, between its samples."""
+    indices, distinct = np.unique(_sampled(landmark.shape[axis]), return_index=True)
+    steps = np.diff(np.moveaxis(landmark.samples(landmark.axes), axis, -1)[..., distinct])
+    steps = coordinates.within_half_a_turn(steps) if landmark.kind == "longitude" else steps
+    return np.asarray(steps / np.diff(indices))
+
+
+def _widest(steps: Array) -> float:
+    """The greatest size of some steps, but for the few that may lead to a blank."""
+    return float(np.quantile(sizes, 0.95)) if (sizes := _sizes(steps, None)).size else 0.0
+
+
+def _sizes(differences: Array, kind: str | None) -> Array:
+    finite = differences[np.isfinite(differences)]
+    return abs(coordinates.within_half_a_turn(finite) if kind == "longitude" else finite)
 
 
 def _typical(differences: Array, kind: str | None) -> float:
     """Their median size, which ignores the blanks that some models leave in coordinates on land."""
-    finite = differences[np.isfinite(differences)]
-    finite = coordinates.within_half_a_turn(finite) if kind == "longitude" else finite
-    return float(np.median(abs(finite))) if finite.size else 0.0
+    return float(np.median(sizes)) if (sizes := _sizes(differences, kind)).size else 0.0
 
 
 def _sampled(length: int) -> Array:

@@ -2,15 +2,17 @@
 
 from __future__ import annotations
 
-from collections.abc import Collection, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from copy import copy
-from dataclasses import dataclass, field
-from typing import Any
+from dataclasses import dataclass, field, replace
+from functools import partial
+from itertools import product
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from stencil._io import auxiliary
+from stencil._io import auxiliary, orders
 from stencil._io.auxiliary import Landmark
 from stencil._io.cf import Attributes
 from stencil._io.coordinates import (
@@ -39,6 +41,11 @@ class Alignment:
     picks: tuple[Array | None, ...]
     """For each of them, the array's index of each item, unless they are in order."""
 
+    @property
+    def is_in_order(self) -> bool:
+        """Whether it leaves an array as it is."""
+        return self.order == tuple(sorted(self.order)) and all(it is None for it in self.picks)
+
     def take(
         self, array: Any, box: tuple[slice, ...] = (), fixed: Sequence[tuple[int, int]] = ()
     ) -> Array:
@@ -62,6 +69,25 @@ class Alignment:
         return part
 
 
+class Assumption(NamedTuple):
+    """Labels that weights or an output take a grid to have, in the grid's order.
+
+    They give the grid no names or coordinates. But its arrays are put in their order, and whatever
+    it learns later must agree with them, just as if it had known that first.
+    """
+
+    labels: Labels
+    what: str
+    dims: tuple[str, ...] = ()
+    """The field's names for those axes, unless they are the grid's."""
+    is_binding: bool = False
+    """Whether the grid must lie at these places. An output's may be in any other measure."""
+    is_centred: bool = False
+    """Whether it must lie exactly there, and not be staggered from them."""
+    is_guide: bool = True
+    """Whether arrays are put in its order. Names that were only made up are no reason for that."""
+
+
 @dataclass(eq=False)
 class Axes:
     """What is known of a grid's axes. The first labelled array supplies what was not declared."""
@@ -79,6 +105,23 @@ class Axes:
     they label nothing, but later arrays must agree with them."""
     landmarks: list[Landmark] = field(default_factory=list)
     """The first coordinate of each name that was laid along any axes, auxiliary ones included."""
+    assumed: list[Assumption] = field(default_factory=list)
+    partners: list[Axes] = field(default_factory=list)
+    """Those of the other grids with which launches have let it exchange data by position."""
+    shared_levels: set[str] = field(default_factory=set)
+    """The further axes that the fields of several grids had in those launches."""
+    is_centred: bool = False
+    """Whether arrays must lie at its very points, and may not be staggered from them."""
+    _orders: dict[tuple[Any, ...], str] = field(default_factory=dict)
+
+    def __getstate__(self) -> dict[str, Any]:
+        # A kernel captures it if only workers see a file, and a rerun is compared by that.
+        unused = {"partners", "shared_levels", "_orders"}
+        unused |= {name for name in ("assumed", "is_centred") if not vars(self)[name]}
+        return {name: it for name, it in vars(self).items() if name not in unused}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(vars(Axes(0)) | state)
 
     @staticmethod
     def declared(shape: tuple[int, ...], dims: Sequence[str], coords: Mapping[str, Any]) -> Axes:
@@ -114,6 +157,7 @@ class Axes:
                 self.attrs[name] = attrs_of(values)
                 added = Coordinate.along(name, known, self.attrs[name])
                 self.landmarks.append(Landmark.of(added, {name: name}, self._splits, {}, keep=True))
+                self._check_agreement(f"the coordinate `{name}`")
 
     def align(
         self,
@@ -126,18 +170,210 @@ class Axes:
 
         The caller gives coordinates of its own to the `relabelled` axes.
         """
+        known, guided = self._extent, self._guided(labels, own_dims, what, relabelled)
+        if self.is_centred:
+            self._check_centred(labels, guided, what)
+        if not self.dims:
+            guided = replace(guided, dims=own_dims or tuple(labels.dims[it] for it in guided.order))
+        self._learn(labels, guided)
+        if self._extent != known:
+            self._check_agreement(what)
+        return guided
+
+    def assume(self, assumption: Assumption) -> None:
+        """Fails if its labels would transpose or flip the data, and otherwise remembers them."""
+        if why := self._with_assumed()._objection(assumption):
+            raise BadInput(why)
+        self.assumed.append(assumption)
+
+    def fit(self, labels: Labels, what: str, is_centred: bool) -> Alignment:
+        """Matches the cells of some weights to the grid, which is then bound to their places."""
+        alignment = self._guided(labels, self.dims, what, ())
+        laid = labels.rearranged(alignment.order, alignment.picks)
+        if why := self._objection(assumption := Assumption(laid, what, (), True, is_centred)):
+            raise BadInput(why)
+        self.assumed.append(assumption)
+        return alignment
+
+    def join(self, other: Axes, levels: Collection[str]) -> None:
+        """Notes that a launch takes the fields of both grids, which do not `conflict`."""
+        group = dict.fromkeys([self, other, *self.partners, *other.partners])
+        shared = {*levels, *self.shared_levels, *other.shared_levels}
+        for each in group:
+            each.shared_levels = shared
+            each.partners = [it for it in group if it is not each]
+
+    def take_levels(self, other: Axes, dims: Collection[str]) -> None:
+        """Learns what another grid knows of some axes that are not split."""
+        known = self._extent
+        self.add_dims([*dims])
+        for dim in (it for it in dims if it in other.coords and it not in self.coords):
+            self.coords[dim], self.attrs[dim] = other.coords[dim], other.attrs[dim]
+        self.seen |= {key: it for key, it in other.seen.items() if key[0] in dims}
+        along = (it for it in other.landmarks if {*it.dims} <= {*dims})
+        self.landmarks += [it for it in along if not any(map(it.is_same, self.landmarks))]
+        if self._extent != known:
+            self._check_agreement(f"an array along {[*dims]}")
+
+    @property
+    def _extent(self) -> tuple[int, ...]:
+        """It changes whenever the grid learns something."""
+        return tuple(map(len, (self.dims, self.coords, self.seen, self.landmarks, self.assumed)))
+
+    def _guided(
+        self, labels: Labels, own_dims: tuple[str, ...], what: str, relabelled: Collection[str]
+    ) -> Alignment:
+        """Matches an array to what is known, and to what is assumed and can be compared."""
+        guide = self._with_assumed(lambda it: it.is_binding)
+        alignment = guide._match(labels, own_dims, what, relabelled)
+        for each in (it for it in self.assumed if it.is_guide and not it.is_binding):
+            with suppress(BadInput):
+                alignment = (further := guide._with(each))._match(
+                    labels, own_dims, what, relabelled
+                )
+                guide = further
+        return alignment
+
+    def _with(self, assumption: Assumption) -> Axes:
+        """A copy that has learnt the assumed labels. Fails if they cannot be compared."""
+        axes = type(self)(**{name: copy(value) for name, value in vars(self).items()})
+        labels, dims = assumption.labels, self._dims_for(assumption)
+        axes._learn(labels, self._match(labels, dims, assumption.what, (), True), is_own=False)
+        return axes
+
+    def _dims_for(self, assumption: Assumption) -> tuple[str, ...]:
+        named = assumption.labels.dims
+        return assumption.dims or (*self.dims, *named[len(self.dims) :])
+
+    def _with_assumed(self, counts: Callable[[Assumption], bool] = lambda it: it.is_guide) -> Axes:
+        axes = self
+        for each in filter(counts, self.assumed):
+            with suppress(BadInput):
+                axes = axes._with(each)
+        return axes
+
+    def _objection(self, assumption: Assumption) -> str | None:
+        """Why the grid cannot have the assumed labels, if it cannot."""
+        labels, what = assumption.labels, assumption.what
+        dims = self._dims_for(assumption)
+        transposed = f"the grid's axes are {dims}, so dims cannot be {labels.dims}"
+        if _are_transposed(labels.dims, dims):
+            return transposed
+        try:
+            alignment = self._match(labels, dims, what, (), may_stagger=True)
+            if assumption.is_centred:
+                self._check_centred(labels, alignment, what)
+        except BadInput as error:
+            return str(error) if assumption.is_binding else None
+        if alignment.is_in_order or not assumption.is_guide:
+            return None
+        for axis, pick in zip(alignment.order, alignment.picks, strict=True):
+            if pick is not None:
+                name = labels.dims[axis]
+                return f"`{name}` is in another order on the grid; give it in that order"
+        return transposed
+
+    def _check_agreement(self, what: str) -> None:
+        """Fails if what the grid has just learnt from `what` belies an earlier declaration."""
+        for each in self.assumed:
+            if why := self._objection(each):
+                raise BadInput(f"{what} does not match {each.what}, for which {why}")
+        for why in filter(None, (self._difference(it, self.shared_levels) for it in self.partners)):
+            raise BadInput(
+                f"with {what}, two grids that have shared a launch would {why}; declare the grids "
+                "with their dims and coords in one order"
+            )
+
+    def _check_centred(self, labels: Labels, alignment: Alignment, what: str) -> None:
+        bare = Axes(self.count, self.dims)
+        bare._learn(labels, alignment, keep=False)
+        pairs = (self.landmarks, bare.landmarks), (bare.landmarks, self.landmarks)
+        # Either side may also have nominal coordinates, or those of other points.
+        if found := auxiliary.off_centre(*pairs[self.is_centred]):
+            raise BadInput(
+                f"the {found.kind}s of {what} lie between those of the "
+                + ("weights' source" if self.is_centred else "grid's cells")
+                + ", so they do not match; make the weights for these points, "
+                + ("" if self.is_centred else "give a staggered field in place of the grid, ")
+                + "or go by position with align=False"
+            )
+
+    def _match(
+        self,
+        labels: Labels,
+        own_dims: tuple[str, ...],
+        what: str,
+        relabelled: Collection[str],
+        may_stagger: bool = False,
+    ) -> Alignment:
+        """Compares labels with what is known, and learns nothing. All matching comes here.
+
+        With `may_stagger`, even a coordinate that has the name of the grid's may lie beside that.
+        """
         if len(labels.dims) < self.count or (own_dims and len(own_dims) != len(labels.dims)):
             raise BadInput(f"{what} has the axes {labels.dims}, which do not suit its shape")
         dims = own_dims or self._first_dims(labels)
         order = self._order(dims, labels, what)
+        attempt = partial(self._arrange, labels, dims, what, relabelled, may_stagger)
+        if (swapped := self._swapped(dims, labels, order)) is None:
+            return attempt(order)
+        tried = [it for it in (order, swapped) if self._has_lengths(dims, labels, it)] or [order]
+        with suppress(BadInput):
+            return attempt(tried[0])
+        return attempt(tried[-1])
+
+    def _swapped(
+        self, dims: tuple[str, ...], labels: Labels, order: tuple[int, ...]
+    ) -> tuple[int, ...] | None:
+        """The other order, if places can tell which axis is which, and names cannot."""
+        free = [at for at, dim in enumerate(dims) if dim in self._splits and dim not in labels.dims]
+        ours = {it.kind for it in self.landmarks if it.kind}
+        theirs = {geographic_kind(it.name, it.attrs) for it in labels.every} - {None}
+        if not len(free) == len(ours) == len(theirs) == 2:
+            return None
+        other = dict(zip(free, reversed(free), strict=True))
+        return tuple(order[other.get(at, at)] for at in range(len(order)))
+
+    def _has_lengths(self, dims: tuple[str, ...], labels: Labels, order: tuple[int, ...]) -> bool:
+        """Whether an array's coordinates, in this order, are about as long as the known ones."""
+        ours = {at: n for it in self.landmarks for at, n in zip(it.axes, it.shape, strict=True)}
+        theirs = {at: n for it in labels.every for at, n in zip(it.dims, it.shape, strict=True)}
+        pairs = zip(map(self._splits.get, dims), (labels.dims[it] for it in order), strict=True)
+        return all(abs(ours[a] - theirs[b]) <= 1 for a, b in pairs if a in ours and b in theirs)
+
+    def _arrange(
+        self,
+        labels: Labels,
+        dims: tuple[str, ...],
+        what: str,
+        relabelled: Collection[str],
+        may_stagger: bool,
+        order: tuple[int, ...],
+    ) -> Alignment:
+        """Finds the order of the items along each axis, given that of the axes."""
         pairs = [(dim, labels.dims[axis]) for dim, axis in zip(dims, order, strict=True)]
-        found = {it[0]: self._pick(*it, labels, what, it[0] in relabelled) for it in pairs}
+        found = {
+            it[0]: self._pick(*it, labels, what, it[0] in relabelled, may_stagger) for it in pairs
+        }
         turns = {dim: pick for dim, pick in found.items() if pick is not None}
         settled = [ours for ours, theirs in pairs if theirs in labels.coords and self._known(ours)]
-        self.dims = self.dims or dims[: self.count]
         names = {theirs: ours for ours, theirs in pairs}
         auxiliary.orient(self.landmarks, labels.every, names, self._splits, turns, settled, what)
-        picks = tuple(map(turns.get, dims))
+        return Alignment(dims, order, tuple(map(turns.get, dims)))
+
+    def _learn(
+        self, labels: Labels, alignment: Alignment, is_own: bool = True, keep: bool = True
+    ) -> None:
+        """Notes the labels of an array. Unless they are its `own`, they only serve to compare."""
+        dims, picks = alignment.dims, alignment.picks
+        pairs = [(dim, labels.dims[axis]) for dim, axis in zip(dims, alignment.order, strict=True)]
+        self.dims = self.dims or dims[: self.count]
+        names = {theirs: ours for ours, theirs in pairs}
+        turns = {dim: pick for dim, pick in zip(dims, picks, strict=True) if pick is not None}
+        for each in (it for it in labels.every if len(it.dims) in (1, 2) and all(it.shape)):
+            laid = {names[it] for it in each.dims}
+            if not any(it.name == each.name and {*it.dims} == laid for it in self.landmarks):
+                self.landmarks.append(Landmark.of(each, names, self._splits, turns, keep))
         self.add_dims(dims)
         for (ours, theirs), pick in zip(pairs, picks, strict=True):
             if (given := labels.coords.get(theirs)) is None:
@@ -145,10 +381,9 @@ class Axes:
                 continue
             given = given.copy() if pick is None else given[pick]
             self.seen.setdefault((ours, theirs, given.size), given)
-            if ours == theirs:
+            if ours == theirs and is_own:
                 self.coords.setdefault(ours, given)
                 self.attrs.setdefault(ours, labels.attrs.get(ours, {}))
-        return Alignment(dims, order, picks)
 
     def staggered_dims(self, labels: Labels, faces: Collection[int]) -> tuple[str, ...]:
         """Names the axes of a field with `faces` after its first labelled array, if that can be."""
@@ -192,16 +427,6 @@ class Axes:
             )
         return (timed or unknown or others or [0])[0]
 
-    def check_output(self, labels: Labels) -> None:
-        """Fails if an output's labels would transpose or flip the data."""
-        for ours, theirs in zip(self.dims, labels.dims, strict=False):
-            if theirs != ours and theirs in self.dims:
-                raise BadInput(f"the grid's axes are {self.dims}, so dims cannot be {labels.dims}")
-            given = labels.coords.get(theirs)
-            known, is_longitude = self._known(ours), self._is_longitude(ours)
-            if given is not None and known and nearest(known[0], given, is_longitude):
-                raise BadInput(f"`{theirs}` is in another order on the grid; give it in that order")
-
     def default_dims(self) -> Sequence[str]:
         """The names of the axes, or the usual ones if they have none."""
         return self.dims or tuple("uvwzyx"[-self.count :])
@@ -229,24 +454,48 @@ class Axes:
 
     def order_along(self, dim: str) -> str:
         """How the coordinates along an axis run, in words. Mending their values keeps that."""
-        known = [it for it in self._known(dim) if it.size > 1 and it.dtype.kind in "iuf"]
-        if not known or np.array_equal(known[0], np.arange(known[0].size)):
-            return ""
-        values = known[0][np.isfinite(known[0])].astype(float)
-        is_longitude = dim.lower().startswith("lon") and np.all(abs(values) <= 720)
-        if is_longitude:
-            values = np.unwrap(values, period=360)
-        elif dim not in self._splits and np.all(values <= 0):
-            # Depth may be counted in either direction.
-            values = -values
-        if not values.size or values[0] == values[-1]:
-            return ""
-        order = "ascending" if ascends(values) else "descending"
-        is_global = is_longitude and np.isfinite(known[0][0]) and np.ptp(values) >= 270
-        return f"{order} with its seam near {values[0]:.0f} degrees" if is_global else order
+        if (key := (dim, *self._extent)) not in self._orders:
+            axes = self._with_assumed()
+            known = self._known(dim) or axes._known(dim)
+            self._orders[key] = orders.describe(dim, self._splits.get(dim), known, axes.landmarks)
+        return self._orders[key]
 
-    def conflict(self, other: Axes) -> str | None:
-        """What the labels show if one index means different places on the two grids."""
+    def conflict(self, other: Axes, levels: Collection[str]) -> str | None:
+        """What the labels show if one index means different places on the two grids, or on these
+        further axes of their fields."""
+        shared = {*levels, *self.shared_levels, *other.shared_levels}
+        pairs = product([self, *self.partners], [other, *other.partners])
+        return next(filter(None, (one._difference(two, shared) for one, two in pairs)), None)
+
+    def match_levels(self, dims: Sequence[str], levels: Labels, what: str) -> Alignment | None:
+        """How to rearrange another grid's `levels` to suit these further axes, unless they are in
+        order or in another measure."""
+        split = self.dims or tuple(f"(dim_{it})" for it in range(self.count))
+        labels = levels._replace(dims=(*split, *levels.dims))
+        with suppress(BadInput):
+            found = self._guided(labels, own := self.dims and (*split, *dims), what, ())
+            self.assume(Assumption(labels.rearranged(found.order, found.picks), what, own))
+            order = tuple(it - self.count for it in found.order[self.count :])
+            return None if found.is_in_order else Alignment((), order, found.picks[self.count :])
+        return None
+
+    def labels_along(self, dims: Sequence[str]) -> Labels:
+        """Those of some further axes."""
+        whole = (it for it in self.landmarks if it.is_whole)
+        return Labels.holding(
+            dims, (Coordinate.holding(it.name, it.dims, it.values, it.attrs) for it in whole)
+        )
+
+    def _difference(self, other: Axes, levels: Collection[str]) -> str | None:
+        if other is self:
+            return None
+        ours, theirs = self._with_assumed(), other._with_assumed()
+        for dim in sorted({*levels} - ours._splits.keys()):
+            if ours._is_reordered(dim, next(iter(theirs._known(dim)), None)):
+                return f"have `{dim}` in different orders"
+        return ours._known_difference(theirs)
+
+    def _known_difference(self, other: Axes) -> str | None:
         if _are_transposed(self.dims, other.dims):
             return f"have the axes {self.dims} and {other.dims}"
         for dim in self.dims:
@@ -254,7 +503,7 @@ class Axes:
             theirs = other._known(names[0] if len(names) == 1 else dim)
             if theirs and self._is_reordered(dim, theirs[0]):
                 return f"have `{dim}` in different orders"
-        if name := auxiliary.disagree(self.landmarks, other.landmarks if other is not self else []):
+        if name := auxiliary.disagree(self.landmarks, other.landmarks):
             return f"have `{name}` in different orders"
         return None
 
@@ -262,9 +511,14 @@ class Axes:
         """Names the axes of a field that is given its first labelled array."""
         if not self.dims:
             return labels.dims
-        taken = [self._find(dim, labels) for dim in self.dims]
+        taken = self._matches(self.dims, labels)
         rest = [dim for axis, dim in enumerate(labels.dims) if axis not in taken]
+        placed = {
+            dim for it in labels.every if geographic_kind(it.name, it.attrs) for dim in it.dims
+        }
         strangers = [dim for dim in rest if dim not in self.extra_dims]
+        if None in taken:
+            strangers.sort(key=lambda dim: dim not in placed)
         extra = [dim for dim in self.extra_dims if dim in rest] + strangers[taken.count(None) :]
         return (*self.dims, *extra)[: len(labels.dims)]
 
@@ -284,6 +538,11 @@ class Axes:
     def _along(self, dim: str) -> list[Landmark]:
         """The coordinates that were laid along only this axis."""
         return [it for it in self.landmarks if it.axes == (self._splits.get(dim, dim),)]
+
+    def _kind(self, dim: str) -> str | None:
+        """Latitude or longitude, if an axis has the one and not the other."""
+        kinds = {geographic_kind(dim, {}), *(it.kind for it in self._along(dim))} - {None}
+        return kinds.pop() if len(kinds) == 1 else None
 
     def _is_longitude(self, dim: str) -> bool:
         kinds = [it.kind for it in self._along(dim) if not it.is_auxiliary]
@@ -325,6 +584,12 @@ class Axes:
             alike = [axis for axis, name in enumerate(labels.dims) if _is_variant(dim, name)]
             if found[at] is None and len(alike) == 1 and alike[0] not in found:
                 found[at] = alike[0]
+        lines = [it for it in labels.every if len(it.dims) == 1] if None in found else []
+        for at, dim in enumerate(dims):
+            if found[at] is None and dim in self._splits and (kind := self._kind(dim)):
+                named = {it.dims[0] for it in lines if geographic_kind(it.name, it.attrs) == kind}
+                if len(named) == 1 and (axis := labels.dims.index(min(named))) not in found:
+                    found[at] = axis
         return found
 
     def _order(self, dims: tuple[str, ...], labels: Labels, what: str) -> tuple[int, ...]:
@@ -342,7 +607,13 @@ class Axes:
         return tuple(spare.pop(0) if axis is None else axis for axis in found)
 
     def _pick(
-        self, ours: str, theirs: str, labels: Labels, what: str, is_relabelled: bool
+        self,
+        ours: str,
+        theirs: str,
+        labels: Labels,
+        what: str,
+        is_relabelled: bool,
+        may_stagger: bool,
     ) -> Array | None:
         """The array's index of each item along the axis `ours`, unless they are in order."""
         if (given := labels.coords.get(theirs)) is None:
@@ -358,7 +629,7 @@ class Axes:
         is_longitude = self._is_longitude(ours)
         # Levels may be counted upwards or downwards from the surface.
         measure = np.asarray if is_split else as_depths
-        if ours == theirs and own is not None:
+        if ours == theirs and own is not None and not may_stagger:
             picks = permutation(own, given, is_longitude)
         else:
             found = (permutation(measure(each), measure(given)) for each in known)

@@ -5,10 +5,11 @@ xarray is optional, so it is imported only for data that uses a convention.
 
 from __future__ import annotations
 
+import re
 import warnings
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
-from datetime import date, datetime, timedelta
+from datetime import date, timedelta
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -22,8 +23,9 @@ Time: TypeAlias = ArrayLike | date | timedelta
 """A number, a date or a duration."""
 
 FILL_NAMES = ("_FillValue", "missing_value")
+LIMIT_NAMES = ("valid_min", "valid_max", "valid_range")
 _TYPE_NAMES = ("_Unsigned", "dtype")
-_NO_PACKING = {"scale_factor": 1, "add_offset": 0}
+NO_PACKING = {"scale_factor": 1, "add_offset": 0}
 
 
 @contextmanager
@@ -42,7 +44,33 @@ def _xarray(task: str) -> Iterator[Any]:
 
 def is_packed(attrs: Attributes) -> bool:
     """Whether the attributes tell a reader to scale or shift the items."""
-    return any(np.any(attrs.get(name, usual) != usual) for name, usual in _NO_PACKING.items())
+    return any(np.any(attrs.get(name, usual) != usual) for name, usual in NO_PACKING.items())
+
+
+def without_packed_limits(attrs: Attributes, encoding: Attributes) -> dict[str, Any]:
+    """The attributes of items that xarray has decoded from this `encoding`.
+
+    It leaves their valid range as it was. That is one of stored numbers, unless those are integers
+    and it is not.
+    """
+    if not (is_packed(encoding) or "_Unsigned" in encoding):
+        return dict(attrs)
+    kinds = "iuf" if np.dtype(encoding.get("dtype", int)).kind == "f" else "iu"
+    return {
+        key: it
+        for key, it in attrs.items()
+        if key not in LIMIT_NAMES or np.asarray(it).dtype.kind not in kinds
+    }
+
+
+def are_same_units(first: str, second: str) -> bool:
+    """Whether they differ at most as `m/s`, `m s-1` and `m s**-1` do."""
+    return _powers(first) == _powers(second)
+
+
+def _powers(units: str) -> list[tuple[str, int]]:
+    factors = re.findall(r"(/?)\s*([^\s\d/*^.-]+|[\d.]*\d)[*^]*(-?\d+)?", units)
+    return sorted((name, int(power or 1) * (-1 if over else 1)) for over, name, power in factors)
 
 
 def decode_type(stored: Array, attrs: Attributes, what: str) -> Array:
@@ -54,13 +82,13 @@ def decode_type(stored: Array, attrs: Attributes, what: str) -> Array:
 def decode_items(stored: Array, attrs: Attributes, what: str) -> Array:
     """The items unpacked, with NaN for the missing ones. Times remain numbers."""
     items = decode_type(stored, attrs, what)
-    kept = {name: attrs[name] for name in (*FILL_NAMES, *_NO_PACKING) if name in attrs}
+    kept = {name: attrs[name] for name in (*FILL_NAMES, *NO_PACKING) if name in attrs}
     for name in kept.keys() & FILL_NAMES:
         # CF gives a fill value the type of the items. xarray overlooks one of any other type.
         fill = np.asarray(kept[name])
         if fill.dtype.kind in "iuf" and (stored.dtype.kind == "f" or items.dtype != stored.dtype):
             kept[name] = decode_type(_rounded(fill, stored.dtype), attrs, what)
-    for name in kept.keys() & _NO_PACKING:
+    for name in kept.keys() & NO_PACKING:
         # xarray unpacks into the type of these attributes, and integers cannot hold NaN.
         if np.asarray(kept[name]).dtype.kind in "iu":
             kept[name] = np.float64(kept[name])
@@ -118,6 +146,10 @@ def describe_items(
     adapted = dict(attrs)
     if written.kind == "f":
         adapted.pop("_Unsigned", None)
+    for key in adapted.keys() & LIMIT_NAMES if held.kind == "f" else ():
+        # CF gives limits the type of the stored items, so these came with packed ones.
+        if (own := np.asarray(adapted[key]).dtype).kind in "iu" and own.itemsize <= 2:
+            del adapted[key]
     for key in adapted.keys() & FILL_NAMES:
         try:
             given = np.asarray(decode_zarr_fill_value(attrs[key], held))
@@ -161,33 +193,7 @@ def encode_times(values: Array, what: str, **encoding: Any) -> tuple[Array, Attr
         return encoded.values, encoded.attrs
 
 
-def encode_time(time: Any, attrs: Attributes, what: str) -> float:
-    """A number, a date or a duration, as a number on a time axis that has these attributes."""
-    if type(time) is date:
-        time = datetime(time.year, time.month, time.day)
-    values = np.ravel(np.asarray(time))
-    if values.size != 1 or not is_time(values):
-        try:
-            return float(values.item())
-        except (TypeError, ValueError):
-            raise BadInput(f"{what} is one number, date or duration, not {time!r}") from None
-    units, calendar = str(attrs.get("units", "")), attrs.get("calendar", "standard")
-    is_duration = isinstance(values[0], timedelta | np.timedelta64)
-    if not units or not (is_duration or " since " in units):
-        example = 'attrs={"time": {"units": "days since 2000-01-01"}}'
-        raise BadInput(f"{what} is a number, unless the output's time has units, as in {example}")
-    if own := getattr(values[0], "calendar", None):
-        import cftime
-
-        # A calendar may have several names.
-        if own != cftime.datetime(2000, 1, 1, calendar=calendar).calendar:
-            raise BadInput(
-                f"{what} is in the calendar {own}, but the output's time is in {calendar}; "
-                f'add "calendar": "{own}" to its attrs'
-            )
-    encoding = {"units": units, "calendar": calendar}
-    if is_duration:
-        encoding = {"units": units.partition(" since ")[0]}
-    return float(
-        encode_times(values, f"{what} as {units}", dtype=np.dtype(float), **encoding)[0][0]
-    )
+def decode_date(number: float, units: str, calendar: str) -> Any:
+    """The date that a number stands for, as one of NumPy's or of cftime's."""
+    attrs = {"units": units, "calendar": calendar}
+    return _decode(np.array([float(number)]), attrs, "a time", has_times=True)[0][0]

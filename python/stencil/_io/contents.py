@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import io
 import json
 import os
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -15,11 +17,16 @@ from stencil._io import cf
 from stencil._io.cf import Attributes, no_data
 from stencil._io.coordinates import as_text, is_text
 from stencil._io.disk import read_file
+from stencil._io.manifest import ATTRIBUTE
 from stencil._native import ZarrArray
 from stencil.errors import BadInput
 from stencil.task import Array
 
 TIME_CHUNK = 1024
+
+
+class NonFinite(str):
+    """The word for a number that JSON lacks."""
 
 
 def describe_array(
@@ -45,6 +52,8 @@ class Contents:
         """`attrs` has the user's attributes, by the name of an array, or `/` for the store's."""
         self.mean_start = mean_start
         """If its records are means, when the first begins."""
+        self.given_start = ""
+        """The same as text, if the script has said so."""
         self.arrays: dict[str, ZarrArray] = {}
         self.dims: dict[str, Sequence[str]] = {}
         self.attrs: dict[str, dict[str, Any]] = {}
@@ -53,6 +62,8 @@ class Contents:
         self.fields: list[str] = []
         self.levels: dict[str, dict[int, list[int]]] = {}
         """The indices that are kept, by field and axis, unless all are."""
+        self.levels_digest: str | None = None
+        """Stands for those if they are known only from a manifest."""
         self.fill_values: dict[str, tuple[Any, ...]] = {}
         """The values that stand for missing items in each field, as it holds them."""
         self._lengths: dict[str, int] = {}
@@ -69,6 +80,34 @@ class Contents:
             self.attrs["time"]["bounds"] = "time_bounds"
             bounds = describe_array([0, 2], [TIME_CHUNK, 2], "float64")
             self._add("time_bounds", bounds, ["time", "bounds"], {})
+
+    @staticmethod
+    def read(root: Path, group: Mapping[str, Any], names: Sequence[str]) -> Contents:
+        """Those of the store at `root`, whose `group` has the metadata of the arrays `names`.
+
+        A coordinate that cannot be read is left out, since a driver may be replacing it.
+        """
+        found = group["consolidated_metadata"]["metadata"]
+        contents = Contents(0.0 if "time_bounds" in names else None)
+        contents.attrs["/"] = {k: it for k, it in group["attributes"].items() if k != ATTRIBUTE}
+        for name, it in ((name, found[name]) for name in names if name in found):
+            shape, dtype, dims = it["shape"], it["data_type"], it.get("dimension_names") or []
+            if "time" not in dims[:1]:
+                kind = "uint8" if dtype == "string" else dtype
+                array = ZarrArray(describe_array(shape, shape, kind))
+                if (items := _read_coordinate(root / name, array, shape, dtype)) is None:
+                    continue
+                contents.arrays[name], contents.coords[name] = array, items
+            elif name not in contents.arrays:
+                shard = it["chunk_grid"]["configuration"]["chunk_shape"]
+                chunk = it["codecs"][0].get("configuration", {}).get("chunk_shape")
+                contents.arrays[name] = ZarrArray(
+                    describe_array([0, *shape[1:]], shard, dtype, chunk)
+                )
+                contents.fields.append(name)
+            contents.dims[name], contents.attrs[name] = dims, it.get("attributes", {})
+        contents.has_dates = " since " in str(contents.attrs["time"].get("units"))
+        return contents
 
     def add(
         self,
@@ -173,12 +212,26 @@ class Contents:
         self.dims[name], self.attrs[name] = dims, _plain_attrs(name, adapted)
 
 
+def _read_coordinate(folder: Path, array: ZarrArray, shape: list[int], dtype: str) -> Array | None:
+    """The items of what `Contents.coordinate_file` gave, unless that is missing or damaged."""
+    content = read_file(folder / array.key([0] * len(shape))) or b""
+    with suppress(BadInput, ValueError):
+        if dtype != "string":
+            return np.frombuffer(array.decode(content), dtype).reshape(shape)
+        file = io.BytesIO(content[4:])
+        lengths = (int.from_bytes(it, "little") for it in iter(partial(file.read, 4), b""))
+        return np.array([file.read(it).decode() for it in lengths]).reshape(shape)
+    return None
+
+
 def _plain_attrs(name: str, attrs: Attributes) -> dict[str, Any]:
     """An array's attributes as JSON holds them. That has no NaN, so NaN becomes a word."""
     plain = {}
     for key, value in attrs.items():
         try:
-            plain[str(key)] = json.loads(json.dumps(value, default=_plain), parse_constant=str)
+            plain[str(key)] = json.loads(
+                json.dumps(value, default=_plain), parse_constant=NonFinite
+            )
         except (TypeError, ValueError) as error:
             raise BadInput(
                 f"an output cannot hold the attribute `{key}` of `{name}`: {error}; make it text, "

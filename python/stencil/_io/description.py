@@ -11,14 +11,17 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from stencil._io import cf
-from stencil._io.axes import Axes
+from stencil._io.axes import Assumption, Axes
+from stencil._io.calendars import encode_time
 from stencil._io.contents import Contents
 from stencil._io.coordinates import geographic_attrs, is_text
-from stencil._io.labels import Labels, attrs_of
+from stencil._io.labels import Coordinate, Labels, attrs_of
 from stencil._io.variables import Levels, Variable
 from stencil.errors import BadInput
 from stencil.fields import TiledField
 from stencil.task import Array, unmasked
+
+_OUTPUT = "an output that was declared before"
 
 
 @dataclass(frozen=True)
@@ -43,12 +46,14 @@ def describe(
     dims = tuple(options.dims or axes.default_dims())
     if len(dims) != axes.count:
         raise BadInput(f"the grid has {axes.count} axes, but dims is {list(dims)}")
-    axes.check_output(Labels(dims, {name: np.asarray(at) for name, at in coords.items()}))
+    if dims != axes.dims:
+        axes.assume(Assumption(Labels(dims, {}), _OUTPUT, is_guide=bool(options.dims)))
     if options.dtype is not None and np.dtype(options.dtype).name not in ("float32", "float64"):
         raise BadInput(f"an output's dtype is float32 or float64, not {np.dtype(options.dtype)}")
     start = 0.0 if options.start is None else options.start
-    start = cf.encode_time(start, options.attrs.get("time", {}), "the time `start`")
+    start = encode_time(start, options.attrs.get("time", {}), "the time `start`")
     contents, variables = Contents(start if options.is_mean else None, options.attrs), []
+    contents.given_start = "" if options.start is None else repr(start)
     renamed: dict[str, str] = {}
     lengths: dict[str, int] = {}
     chosen: dict[str, Array] = {}
@@ -90,13 +95,31 @@ def describe(
         if unknown := [dim for dim in asked if dim not in chosen]:
             raise BadInput(f"no field of this output has an axis of {unknown} that is not split")
     every = [*dict.fromkeys(field.grid._axes for field in fields)]
-    _add_coordinates(contents, every, renamed, lengths, chosen, coords, planes)
+    given = _add_coordinates(contents, every, renamed, lengths, chosen, coords, planes)
+    _assume(fields, renamed, given)
     fields[0].grid._describe_in(contents, fields)
     if unknown := [name for name in options.attrs if name not in contents.attrs]:
         raise BadInput(
             f"there are attrs for `{unknown[0]}`, but the output holds {[*contents.arrays]}"
         )
     return variables, contents
+
+
+def _assume(
+    fields: Sequence[TiledField], renamed: Mapping[str, str], given: Sequence[Coordinate]
+) -> None:
+    """Binds the grid to the order of the coordinates that an output is given."""
+    for coordinate in given:
+        for field in fields:
+            axes = field.grid._axes
+            own = field._dims_among(axes.default_dims())
+            split = [own[axis] for axis in field._layout.split]
+            own = [it for it in own if it in split or renamed[it] in coordinate.dims]
+            if (labels := Labels.holding([renamed[it] for it in own], [coordinate])).every:
+                # A field's axes that have no names yet will get those of its first array.
+                dims = [it if field._dims or it in split else renamed[it] for it in own]
+                axes.assume(Assumption(labels, _OUTPUT, tuple(dims) if axes.dims else ()))
+                break
 
 
 def _add_coordinates(
@@ -107,8 +130,8 @@ def _add_coordinates(
     levels: Mapping[str, Array],
     given: Mapping[str, ArrayLike],
     planes: Sequence[tuple[str, ...]],
-) -> None:
-    """Adds the `given` coordinates, and all others that the grid knows.
+) -> list[Coordinate]:
+    """Adds the `given` coordinates, which it returns, and all others that the grid knows.
 
     `every` has the grid's axes, or a mesh's for each of its locations in the output.
     `renamed` has the output's name for each of the fields' axes. The rest go by those names, but
@@ -120,12 +143,14 @@ def _add_coordinates(
     known = {name: it for each in every for name, it in each.coordinates(own_lengths).items()}
     for own, (own_dims, values, attrs) in known.items():
         name, dims = renamed.get(own, own), [renamed[it] for it in own_dims]
+        if name in contents.fields and dims == [name]:
+            name += "_coordinate"
         is_free = contents.can_add(name) and (name not in lengths or dims == [name])
         if is_free and _is_writable(values):
             found[name] = dims, values, attrs
     shapes = {plane: tuple(lengths[renamed[it]] for it in plane) for plane in planes}
     for name, each in given.items():
-        dims, values, attrs = [name], np.asarray(each), attrs_of(each)
+        dims, values, attrs = [name], np.array(each), attrs_of(each)
         if values.ndim == axes.count > 1 and name not in lengths:
             plane, values = _on_plane(name, each, axes, shapes)
             dims, attrs = [renamed[it] for it in plane], geographic_attrs(name, attrs)
@@ -138,6 +163,7 @@ def _add_coordinates(
     for name, (its_dims, values, attrs) in found.items():
         index = np.ix_(*(levels.get(dim, np.arange(lengths[dim])) for dim in its_dims))
         contents.add_coordinate(name, its_dims, values[index], attrs)
+    return [Coordinate.holding(name, *found[name]) for name in given]
 
 
 def _on_plane(

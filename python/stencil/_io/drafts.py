@@ -6,8 +6,11 @@ removes.
 
 from __future__ import annotations
 
+import fcntl
+import os
 import secrets
 import shutil
+import weakref
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -19,6 +22,8 @@ from stencil.errors import Refused
 
 DRAFTS = "driver-"
 """How the name of such a folder begins."""
+_LOCK = "lock"
+"""A file in that folder, which is locked while its driver lives."""
 
 
 class Drafts:
@@ -29,6 +34,12 @@ class Drafts:
         self._renames: list[tuple[Path, Path]] | None = None
         self.folder = root / workspace / f"{DRAFTS}{secrets.token_hex(8)}"
         self.folder.mkdir(parents=True)
+        lock = os.open(self.folder / _LOCK, os.O_RDWR | os.O_CREAT, 0o666)
+        self.release = weakref.finalize(self, os.close, lock)
+        """Says that the driver will publish no more."""
+        self.release.atexit = False
+        with suppress(OSError):
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
     def put_off_renames(self) -> list[tuple[Path, Path]]:
         """From now on changes are only drafted. Their renames are added to the returned list."""
@@ -80,6 +91,17 @@ def all_drafts(root: Path) -> list[Path]:
     """The folders of all the drivers that can change a store."""
     found = (it / name for it in workspaces(root) for name in listing(it))
     return [it for it in found if it.name.startswith(DRAFTS)]
+
+
+def has_live_driver(root: Path) -> bool:
+    """Whether some driver is known to be publishing the records of a store."""
+    for folder in all_drafts(root):
+        with suppress(OSError), open(folder / _LOCK, "rb") as lock:
+            try:
+                fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return True
+    return False
 
 
 def revoke(folder: Path) -> None:

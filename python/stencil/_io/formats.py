@@ -7,6 +7,7 @@ that has no names for its axes.
 from __future__ import annotations
 
 import os
+import unicodedata
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
@@ -77,7 +78,9 @@ def open_variable(path: str, name: str, *other_names: str) -> Iterator[Stored]:
 
             with netCDF4.Dataset(path) as dataset:
                 variables = dict(_netcdf_variables(dataset))
-                name = next((it for it in (name, *other_names) if it in variables), name)
+                # The NetCDF library composes the accents in names.
+                names = name, unicodedata.normalize("NFC", name), *other_names
+                name = next((it for it in names if it in variables), name)
                 if name.lstrip("/") not in variables:
                     raise _no_variable(path, name, variables)
                 if dataset.disk_format == "NETCDF3":

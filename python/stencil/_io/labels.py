@@ -2,13 +2,13 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from stencil._io.cf import Attributes
+from stencil._io.cf import Attributes, without_packed_limits
 from stencil.task import Array
 
 
@@ -25,7 +25,12 @@ class Coordinate(NamedTuple):
     @staticmethod
     def along(dim: str, values: Array, attrs: Attributes) -> Coordinate:
         """The coordinate that has the name of its axis."""
-        return Coordinate(dim, (dim,), values.shape, attrs, partial(_items, values))
+        return Coordinate.holding(dim, (dim,), values, attrs)
+
+    @staticmethod
+    def holding(name: str, dims: Sequence[str], values: Array, attrs: Attributes) -> Coordinate:
+        """One whose items are in memory."""
+        return Coordinate(name, tuple(dims), values.shape, attrs, partial(_outer_items, values))
 
     def at(self, fixed: Mapping[str, int]) -> Coordinate:
         """What is left of it when one index is taken along each of some axes."""
@@ -65,6 +70,27 @@ class Labels(NamedTuple):
                 auxiliary.append(Coordinate(str(name), own, it.shape, attrs_of(it), read))
         return Labels(tuple(map(str, dims)), coords, attrs, auxiliary)
 
+    @staticmethod
+    def holding(dims: Sequence[str], every: Iterable[Coordinate]) -> Labels:
+        """Those of an array with these axes, and with the coordinates that lie along them."""
+        fitting = [it for it in every if it.dims and {*it.dims} <= {*dims}]
+        own = {it.name: it for it in fitting if it.dims == (it.name,)}
+        coords = {name: it.read([np.arange(*it.shape)]) for name, it in own.items()}
+        attrs = {name: it.attrs for name, it in own.items()}
+        return Labels(tuple(dims), coords, attrs, [it for it in fitting if it.name not in own])
+
+    def rearranged(self, order: Sequence[int], picks: Sequence[Array | None]) -> Labels:
+        """Those of the array once its axes are in this `order`, and each has its `picks` taken."""
+        taken = {self.dims[axis]: pick for axis, pick in zip(order, picks, strict=True)}
+
+        def moved(it: Coordinate) -> Coordinate:
+            values = it.read([*map(np.arange, it.shape)])
+            for axis, dim in enumerate(it.dims):
+                values = values if (pick := taken[dim]) is None else values.take(pick, axis)
+            return Coordinate.holding(it.name, it.dims, values, it.attrs)
+
+        return Labels.holding([*taken], map(moved, self.every))
+
     @property
     def every(self) -> list[Coordinate]:
         """All its coordinates, of either sort."""
@@ -82,7 +108,11 @@ class Labels(NamedTuple):
 
 def attrs_of(values: Any) -> Attributes:
     """The attributes of an xarray object. Anything else has none."""
-    return dict(getattr(values, "attrs", {}))
+    return without_packed_limits(getattr(values, "attrs", {}), getattr(values, "encoding", {}))
+
+
+def _outer_items(values: Array, indices: Sequence[Array]) -> Array:
+    return _items(values, np.ix_(*indices))
 
 
 def _items(values: Any, indices: Sequence[Array]) -> Array:

@@ -48,7 +48,7 @@ class Manifest:
     number: int
     """It tells the store from that job's others."""
     arrays: list[str] = field(default_factory=list)
-    """The only ones that Stencil ever deletes."""
+    """The only ones that Stencil ever deletes. A staged record has its fields in this order."""
     layout: str = ""
     levels: str | None = None
     """Digests of the records' shapes and encodings, and of the levels if those are known."""
@@ -64,6 +64,10 @@ class Manifest:
     """What a script writes before this is left out, since the store was begun from an export."""
     start: str | None = None
     """When its first mean begins, if that is not where the script says. It may be "nan"."""
+    given_start: str | None = None
+    """The `start` of the script that made it, or "" if that gave none. A resumed one may differ."""
+    lacks_set_up: bool = False
+    """Whether it leaves out what a script writes and samples before its resumable loop."""
 
     @property
     def prefix(self) -> str:
@@ -123,9 +127,13 @@ class Manifest:
                 return Author(parent=author.parent, parted=author.parted)
             if author:
                 return Author(parent=job, parted=export.next_iteration)
+        # The exported job may have been resumed itself, and not yet have taken the store over.
+        note = export.notes.get(self.id)
+        if note and note.parent in self.jobs:
+            return Author(parent=note.parent, parted=note.parted)
         return None
 
-    def counts_in(self, saved: Mapping[str, tuple[int, int]]) -> tuple[int, int] | None:
+    def counts_in(self, saved: Mapping[str, tuple[int, ...]]) -> tuple[int, ...] | None:
         """Picks the store's counts from those of a restart point."""
         if self.id in saved or not self.has_first_names:
             return saved.get(self.id)
@@ -146,6 +154,17 @@ def layout_digest(arrays: Mapping[str, Any]) -> str:
     return digest({name: [it["shape"][1:], *map(it.get, _LAYOUT)] for name, it in growing.items()})
 
 
+class Note(NamedTuple):
+    """What a job tells its exports about an output, as the label of the staging field."""
+
+    path: str
+    skips_set_up: bool
+    """Whether the job's record lacks the writes before its resumable loop."""
+    parent: str | None
+    parted: int | None
+    """As in `Author`, if the job had yet to take the store over."""
+
+
 class Export(NamedTuple):
     """The export that a job was resumed from."""
 
@@ -161,6 +180,12 @@ class Export(NamedTuple):
     folder: str = ""
     is_just_loaded: bool = False
     """Whether the resumed job has committed no iteration of its own."""
+    notes: Mapping[str, Note] = {}
+    """By the ids of its outputs. Those of commit 9819ecfa and earlier have none."""
+
+    @property
+    def has_outputs(self) -> bool:
+        return bool(_makers(self))
 
     @property
     def next_iteration(self) -> int:
@@ -183,6 +208,8 @@ class Newcomer:
     """Whether the job's record, or its export's, has this output already."""
     confirm: Callable[[], None] = lambda: None
     """Asks the cluster, and raises an error unless this driver still has its job."""
+    skips_set_up: bool = False
+    """Whether it is in the set-up of a resumed job, whose writes are from before the export."""
 
     @property
     def is_in_own_record(self) -> bool:
@@ -198,7 +225,9 @@ class Newcomer:
     def new_manifest(self) -> Manifest:
         """That of a store which the job makes."""
         first = self.export.next_iteration if self.export and self.is_repeated else 0
-        return self._unused(Manifest(self.job, 0, first_iteration=first))
+        return self._unused(
+            Manifest(self.job, 0, first_iteration=first, lacks_set_up=self.skips_set_up)
+        )
 
     def recognise(
         self, found: Manifest, path: Path, has_stage: Callable[[Manifest], bool | None]

@@ -18,14 +18,14 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from stencil._io import cf, classic
-from stencil._io.contents import Contents
+from stencil._io.contents import Contents, NonFinite
 from stencil._io.coordinates import is_text
 from stencil.errors import BadInput
 from stencil.task import Array
 
 COUNT = slice(4, 12)
 """Where a file has its number of records."""
-_LIKE_ITEMS = (*cf.FILL_NAMES, "valid_min", "valid_max", "valid_range", "flag_values", "flag_masks")
+_LIKE_ITEMS = (*cf.FILL_NAMES, *cf.LIMIT_NAMES, "flag_values", "flag_masks")
 """The attributes that CF gives the type of their variable."""
 
 
@@ -128,6 +128,7 @@ def _define(dataset: Any, contents: Contents, store_id: str) -> None:
 def _attribute(value: Any) -> Any:
     """NetCDF has text and lists of numbers. Anything else is written as JSON."""
     items = value if isinstance(value, list) else [value]
+    items = [float(it) if isinstance(it, NonFinite) else it for it in items]
     if items and all(type(it) in (int, float) for it in items):
         numbers = np.array(items, float if float in map(type, items) else np.int64)
         is_short = numbers.dtype.kind == "i" and abs(numbers).max() < 2**31

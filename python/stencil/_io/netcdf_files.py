@@ -21,6 +21,8 @@ _DIGITS = {"year": 4, "month": 2, "day": 2, "hour": 2}
 _INDEX = "files.json"
 _OPEN = Path("open")
 """A file in the workspace. While a driver has a file open to change it, this says which."""
+_DIGEST_BYTES, _DIGESTS_IN_A_FILE = 16, 1024
+"""Each record has a digest, which tells what it holds once its file is moved or compressed."""
 _COPY_BYTES = 16 << 20
 _HASHED_BYTES = 1 << 20
 
@@ -58,6 +60,11 @@ class Pattern:
         words = [*map(re.escape, self._words)]
         words[1::2] = (r"\d" * _DIGITS[it] for it in self.parts)
         return bool(re.fullmatch("".join(words), name))
+
+
+def folder_of(path: str) -> str:
+    """Where the output at `path` has its manifest, in either format."""
+    return pattern.folder if (pattern := Pattern.of(path)) else path
 
 
 class _File(NamedTuple):
@@ -98,10 +105,25 @@ class Index:
         """Whether a record that is shown has these bytes."""
         file = self._holder(record)
         if (end := self._offset(file, record + 1)) is None:
-            return False
+            return self._digest_of(record) == _digest_record(pieces)
         start = end - self._template.record_bytes
         with open(self._path(file), "rb") as opened:
             return all(os.pread(opened.fileno(), len(it), start + at) == it for at, it in pieces)
+
+    def check_comparable(self, record: int) -> None:
+        """Fails if neither its file nor a digest tells what a shown record holds."""
+        if not any(self._digest_of(record)):
+            self._require(self._holder(record), record + 1)
+
+    def _digests(self, record: int) -> tuple[str, bytearray, slice]:
+        """The key and the bytes of the file that has a record's digest, and its place there."""
+        number, at = divmod(record, _DIGESTS_IN_A_FILE)
+        key, span = f"digests-{number}", slice(at * _DIGEST_BYTES, (at + 1) * _DIGEST_BYTES)
+        return key, bytearray(read_file(self._root / key) or b"").ljust(span.stop, b"\0"), span
+
+    def _digest_of(self, record: int) -> bytes:
+        _, digests, span = self._digests(record)
+        return bytes(digests[span])
 
     def _holder(self, record: int) -> _File:
         at = bisect_right(self._files, record, key=lambda it: it.first)
@@ -155,7 +177,7 @@ class Files(Index):
 
     def append(self, record: int, date: dict[str, int], pieces: Iterable[Piece]) -> None:
         """Writes a record that is not shown yet. If time goes back, it stays in the last file."""
-        if all(it.date != date for it in self._files):
+        if all(_period(it.date) < _period(date) for it in self._files):
             self._begin(_File(record, date))
         file, header = self._holder(record), self._template.header
         end, path = self._require(file, record), self._path(file)
@@ -171,9 +193,9 @@ class Files(Index):
         with self._changing(file) as changed:
             needed = len(header) + size + self._template.record_bytes
             changed.truncate(max(needed, changed.seek(0, os.SEEK_END)))
-            for offset, content in pieces:
-                changed.seek(len(header) + size + offset)
-                changed.write(content)
+            key, digests, span = self._digests(record)
+            digests[span] = _digest_record(_written(changed, len(header) + size, pieces))
+        self._drafts.write(key, bytes(digests[: span.stop]))
 
     def show(self, records: int) -> None:
         """Has readers see so many records. If this driver dies, the next one's call finishes it."""
@@ -242,6 +264,25 @@ class Files(Index):
             old.seek(start)
             for at in range(start, end, _COPY_BYTES):
                 new.write(old.read(min(_COPY_BYTES, end - at)))
+
+
+def _period(date: dict[str, int]) -> list[int]:
+    return [date.get(part, 0) for part in _DIGITS]
+
+
+def _written(file: BinaryIO, start: int, pieces: Iterable[Piece]) -> Iterator[Piece]:
+    """Passes on the pieces of the record that begins at `start`, as it writes them."""
+    for piece in pieces:
+        file.seek(start + piece.offset)
+        file.write(piece.content)
+        yield piece
+
+
+def _digest_record(pieces: Iterable[Piece]) -> bytes:
+    digest = hashlib.sha256()
+    for piece in pieces:
+        digest.update(piece.content)
+    return digest.digest()[:_DIGEST_BYTES]
 
 
 def _counting(header: bytes, count: bytes) -> bytes:

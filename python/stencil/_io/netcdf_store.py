@@ -7,6 +7,7 @@ Only the last step differs: a record's shards are copied into a file, and not mo
 from __future__ import annotations
 
 from collections.abc import Iterator
+from datetime import timedelta
 from functools import cached_property
 
 import numpy as np
@@ -29,14 +30,14 @@ class NetcdfStore(Store):
     def __init__(
         self, pattern: Pattern, newcomer: Newcomer, contents: Contents, variables: list[Variable]
     ) -> None:
-        self._pattern, self._variables = pattern, variables
+        self._pattern, self._variables = pattern, sorted(variables, key=lambda it: it.name)
         if pattern.parts:
             if not contents.has_dates:
                 example = 'attrs={"time": {"units": "days since 2000-01-01"}}'
                 raise BadInput(f"{pattern.path} is split by dates, so it needs {example}")
             time = contents.attrs["time"]
             calendar = calendar_named(str(time.get("calendar", "standard")), str(pattern.path))
-            self._clock = Clock(time["units"], calendar)
+            self._clock = Clock.of(time["units"], calendar)
             self._clock.date(0)
         super().__init__(pattern.folder, newcomer, contents)
 
@@ -56,6 +57,9 @@ class NetcdfStore(Store):
     def _is_in_place(self, record: int, found: Record) -> bool:
         return not found.times and self._files.has(record, self._pieces(record, found))
 
+    def _check_comparable(self, record: int) -> None:
+        self._files.check_comparable(record)
+
     def _place(self, record: int, found: Record) -> None:
         super()._place(record, found._replace(shards={}))
         self._files.append(record, self._date(record), self._pieces(record, found))
@@ -73,7 +77,10 @@ class NetcdfStore(Store):
         if not self._pattern.parts:
             return {}
         axis = "time" if self._contents.mean_start is None else "time_bounds"
-        date = self._clock.date(float(np.mean(self._item(axis, record))))
+        date = self._clock.date(float(np.mean(times := self._item(axis, record))))
+        if axis == "time_bounds" and not record and self._first_start(times[1]) is None:
+            # All that is known is that its samples came before its end.
+            date -= timedelta(seconds=1)
         return {part: getattr(date, part) for part in self._pattern.parts}
 
     def _pieces(self, record: int, found: Record) -> Iterator[Piece]:

@@ -4,15 +4,18 @@ from __future__ import annotations
 
 import json
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
+from stencil._io import meaning
 from stencil._io.contents import Contents
 from stencil._io.disk import listing, read_file
 from stencil._io.drafts import taken_over
-from stencil._io.manifest import UNNAMED, Author, Manifest, Newcomer, digest, layout_digest
+from stencil._io.manifest import UNNAMED, Author, Export, Manifest, Newcomer, digest, layout_digest
+from stencil._io.netcdf_files import folder_of
 from stencil._io.workspace import CHANGING, PREFIX, STAMP, deposit_name, workspaces
 from stencil.errors import BadInput, Refused
 
@@ -36,6 +39,8 @@ class Claim:
     """How the job begins in the store, if it takes that over from the job of its export."""
     arrays: set[str]
     """Those in the folder that Stencil wrote."""
+    is_replacing: bool
+    """Whether the job begins afresh where another job's output is."""
 
     def __init__(
         self,
@@ -63,13 +68,19 @@ class Claim:
             raise BadInput(
                 f"{self._root} holds files that Stencil did not write; choose another folder"
             )
-        self.heir = None
+        self.heir, self.is_replacing = None, False
         is_foreign = found or {it.name for it in folders} - {PREFIX + newcomer.job}
         own = found and newcomer.recognise(found, self._root, self._has_stage)
         if own and self._is_own(own):
             self._check_own(own)
+            group = json.loads(root or "")
+            if own.levels is not None and group.get("consolidated_metadata"):
+                stored = Contents.read(self._root, group, own.arrays)
+                meaning.check_same(self._root, stored, self._contents)
             self.manifest = own
-        elif newcomer.is_repeated and is_foreign:
+        elif is_foreign and newcomer.overwrite and self._may_replace(found):
+            self.manifest, self.is_replacing = newcomer.new_manifest(), True
+        elif is_foreign and (newcomer.is_repeated or not self._may_replace(found)):
             raise Refused(
                 f"{self._root} holds another job's output; put back the one that this job wrote"
                 + ("" if newcomer.is_in_own_record else ", or name a new folder")
@@ -78,7 +89,7 @@ class Claim:
             raise BadInput(f"this job wrote output to {self._root} before; put that folder back")
         else:
             self.manifest = newcomer.new_manifest()
-            if is_foreign and not newcomer.overwrite:
+            if is_foreign:
                 raise BadInput(
                     f"{self._root} holds another job's output; move it, or pass overwrite=True"
                 )
@@ -94,6 +105,40 @@ class Claim:
                     "move it, or choose another folder"
                 )
         return root
+
+    def _may_replace(self, found: Manifest | None) -> bool:
+        """Whether `overwrite` applies to another job's store. It does not if that has taken the
+        place of one whose records this job, or its export's, has written."""
+        newcomer, export = self._newcomer, self._newcomer.export
+        if export is None or (newcomer.is_in_own_record and not export.is_just_loaded):
+            return not newcomer.is_repeated
+        if not (newcomer.is_repeated or newcomer.skips_set_up) or not export.has_outputs:
+            return True
+        is_later = not found or self._follows(found, export)
+        if export.notes:
+            lost = (it for id, it in export.notes.items() if id not in newcomer.others)
+            return not any(self._has_displaced(it.path, is_later) for it in lost)
+        # The export does not say where its outputs were.
+        return not newcomer.is_repeated and is_later
+
+    def _has_displaced(self, path: str, is_later: bool) -> bool:
+        """Whether the folder may have held the exported output at `path`, or a copy of it.
+
+        Its store `is_later` if all its records are from after the export.
+        """
+        folder = Path(folder_of(path))
+        if folder.resolve() == self._root.resolve():
+            return True
+        with suppress(OSError, ValueError, TypeError):
+            there = Manifest.decode(json.loads(read_file(folder / "zarr.json") or "{}"))
+            if is_later and there and self._newcomer.has_exported(there):
+                return False
+        return folder.name == self._root.name
+
+    def _follows(self, found: Manifest, export: Export) -> bool:
+        """Whether a store has no record from before an export."""
+        first = self._contents.read_time(self._root, "iteration", 0)
+        return not found.shown or first >= export.iteration
 
     def _has_stage(self, found: Manifest) -> bool | None:
         """Whether it has the record that is staged under this number, or None if that is moot."""
@@ -152,10 +197,7 @@ class Claim:
         if not newcomer.export or newcomer.is_repeated or not newcomer.is_related(found):
             return False
         # It may have been made after the export, and then its records are all written again.
-        return (
-            not found.shown
-            or self._contents.read_time(self._root, "iteration", 0) >= newcomer.export.iteration
-        )
+        return self._follows(found, newcomer.export)
 
     def _check_own(self, found: Manifest) -> None:
         if found.id in self._newcomer.others:
@@ -166,7 +208,7 @@ class Claim:
             raise taken_over(self._root)
         contents = self._contents
         if found.levels is not None:
-            has_same_levels = found.levels == digest(contents.levels)
+            has_same_levels = found.levels == (contents.levels_digest or digest(contents.levels))
         else:
             # A store from before manifests tells its levels only by their coordinates.
             cut = {contents.dims[it][1 + at] for it, axes in contents.levels.items() for at in axes}

@@ -33,7 +33,7 @@ from stencil.task import Array, List, Outbox, Task
 
 LEFT_OUT = -1
 _WAITING_MAX = 4
-"""More writers than this in one process do not write in the background, but at the next record."""
+"""More writers than this in one process wait for the disk."""
 
 Box: TypeAlias = tuple[Any, ...]
 """A slice on each axis, or on that of a mesh perhaps an array of indices."""
@@ -178,8 +178,7 @@ def write_output(
     if record != LEFT_OUT and (inbox or task.partition == plan.first_tile):
         header = np.array([record, time, task.iteration, len(inbox), *inbox], np.float64)
         staged.items = np.concatenate([header.view(np.uint8), *inbox.values()])
-        with suppress(queue.Full):
-            _background().put_nowait((plan, tenure, task.partition, staged.items))
+        _background().put((plan, tenure, task.partition, staged.items))
 
 
 def flush_output(plan: Plan, task: Task, staged: List, tenure: int) -> None:
@@ -206,11 +205,16 @@ def _background() -> queue.Queue[tuple[Plan, int, int, Array]]:
     def save_all() -> None:
         while True:
             # Trouble is reported when the record is settled.
-            with suppress(OSError, BadInput):
+            with suppress(Exception):
                 _save(*waiting.get())
 
     threading.Thread(target=save_all, daemon=True).start()
     return waiting
+
+
+def checksum_of(staged: Array, writer: int) -> bytes:
+    """What a writer's note says of a record that it has written."""
+    return (1 + int(_native.checksum(staged, writer))).to_bytes(8, "little")
 
 
 def _save(plan: Plan, tenure: int, writer: int, staged: Array) -> None:
@@ -221,7 +225,7 @@ def _save(plan: Plan, tenure: int, writer: int, staged: Array) -> None:
     """
     record, time, iteration = staged[:24].view(np.float64)
     workspace, offset = Path(plan.path, plan.workspace), 8 * int(record)
-    checksum = (1 + int(_native.checksum(staged, writer))).to_bytes(8, "little")
+    checksum = checksum_of(staged, writer)
     path = workspace / note_name(tenure, writer)
     with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "rb") as note:
         if (noted := os.pread(note.fileno(), 8, offset)) == checksum:
@@ -255,6 +259,8 @@ def assemble(plan: Plan, writer: int, record: int, staged: Array) -> Iterator[tu
             box = shard[part.in_shard]
             items, messages = messages[: box.nbytes], messages[box.nbytes :]
             shard[part.in_shard] = items.view(variable.dtype).reshape(box.shape)
+    if messages.size:
+        raise ValueError(f"record {record} has {messages.size} bytes that belong to no field")
     for (number, at), items in shards.items():
         yield plan.variables[number].key(record, at), plan.variables[number].encode(items)
 

@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import hashlib
 import os
-import re
+import sys
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
@@ -90,16 +91,16 @@ class Series:
         axes: Axes | None,
         units: str | None,
         calendar: str | None,
-    ) -> Series:
+    ) -> tuple[Series, bool]:
         """Checks that each file suits `target`. Times are counted in `units` and `calendar`, which
-        are the first file's by default."""
+        are the first file's by default. Also says whether they all count from one date."""
         calendar = calendar and calendar_named(calendar, f"`{target.name}`")
         scans = [_scan(path, variable, target, axes, calendar) for path in paths]
         first = scans[0]
         for each in scans:
             _check_alike(first, each, has_calendar=bool(calendar))
         is_arbitrary = not units and any(it.clock.units != first.clock.units for it in scans)
-        clock = Clock(units or first.clock.units, calendar or first.clock.calendar, is_arbitrary)
+        clock = Clock.of(units or first.clock.units, calendar or first.clock.calendar, is_arbitrary)
         times = np.concatenate([clock.convert(it.times, it.clock, it.file.path) for it in scans])
         files = [it.file for it in scans]
         places = np.array([(n, at) for n, it in enumerate(files) for at in range(it.records)])
@@ -108,7 +109,8 @@ class Series:
             raise BadInput(f"no record of {paths[0]} has a date in the calendar {clock.calendar}")
         every = Series(files, clock, times[order], places[order], first.attrs)
         order = np.delete(order, every._repeats())
-        return Series(files, clock, times[order], places[order], first.attrs)
+        has_epoch = not is_arbitrary or len({str(it.clock.date(0)) for it in scans}) == 1
+        return Series(files, clock, times[order], places[order], first.attrs), has_epoch
 
     def locate(self, record: int) -> tuple[File, int]:
         """A record's file, and its number there."""
@@ -150,13 +152,42 @@ def _scan(
         times = cf.decode_items(np.asarray(axis.items[:]), axis.attrs, what).astype(float)
         if not np.isfinite(times).all():
             raise BadInput(f"some records of {what} have no time")
-        own = calendar_named(str(axis.attrs.get("calendar", calendar or "standard")), path)
         return _Scan(
             File(path, variable, layout, times.size, _header(stored)),
             times,
-            Clock(str(axis.attrs.get("units", "")), own),
+            _clock(path, axis.attrs, times, calendar),
             {name: stored.attrs[name] for name in _DESCRIPTIONS if name in stored.attrs},
         )
+
+
+def _clock(path: str, attrs: cf.Attributes, times: Array, calendar: str | None) -> Clock:
+    """That of a file's times. `calendar` is the model's.
+
+    If the file names none, CF says that it has the standard one. Only units that this lacks, such
+    as days since the year 0, are taken to be in the model's.
+    """
+    units = str(attrs.get("units", ""))
+    if "calendar" in attrs or calendar is None:
+        return Clock.of(units, calendar_named(str(attrs.get("calendar", "standard")), path))
+    try:
+        last = (clock := Clock.of(units, "standard")).date(times.max(initial=0))
+    except BadInput:
+        return Clock.of(units, calendar)
+    with suppress(BadInput):
+        if str(last) == str(
+            (models := clock._replace(calendar=calendar)).date(times.max(initial=0))
+        ):
+            return models if times.min(initial=0) >= 0 else clock
+    _say_once(
+        f"a forcing file in {os.path.dirname(path)} names no calendar, so its times count in the "
+        f'standard one; if they count in {calendar}, give them the attribute calendar="{calendar}"'
+    )
+    return clock
+
+
+@cache
+def _say_once(notice: str) -> None:
+    print(notice, file=sys.stderr)
 
 
 def _coordinates(stored: Stored) -> list[Stored]:
@@ -177,7 +208,7 @@ def _header(stored: Stored) -> bytes:
 def _check_alike(first: _Scan, other: _Scan, has_calendar: bool) -> None:
     one, two = first.file.path, other.file.path
     ours, theirs = (str(it.attrs.get("units", "")) for it in (first, other))
-    if _powers(ours) != _powers(theirs):
+    if not cf.are_same_units(ours, theirs):
         raise BadInput(
             f"`{first.file.variable}` has the units `{ours}` in {one}, but `{theirs}` in {two}; "
             "convert one of the files"
@@ -188,9 +219,3 @@ def _check_alike(first: _Scan, other: _Scan, has_calendar: bool) -> None:
             f"{one} has the calendar {ours}, but {two} has {theirs}; name the model's with "
             "calendar=..."
         )
-
-
-def _powers(units: str) -> list[tuple[str, int]]:
-    """The same for `m/s`, `m s-1` and `m s**-1`."""
-    factors = re.findall(r"(/?)\s*([^\s\d/*^.-]+|[\d.]*\d)[*^]*(-?\d+)?", units)
-    return sorted((name, int(power or 1) * (-1 if over else 1)) for over, name, power in factors)

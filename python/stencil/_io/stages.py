@@ -1,14 +1,11 @@
-"""What an export from before manifests holds for its outputs.
-
-Their stores do not say whose records they have. So a store must at least have the record that the
-export has staged for it.
-"""
+"""Reads the records that an export holds in its outputs' staging fields."""
 
 from __future__ import annotations
 
 import json
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -24,19 +21,23 @@ _CRC_BYTES = 4
 
 
 class Stages:
-    """Reads the export in `folder`, for an output of these variables."""
+    """Reads an export from before manifests, for an output of these variables.
+
+    Its stores do not say whose records they have. So a store must at least have the record that the
+    export has staged for it.
+    """
 
     def __init__(self, folder: str, tiling: Tiling | Numberings, variables: list[Variable]) -> None:
         self._folder, self._tiling, self._variables = Path(folder), tiling, variables
 
     def staged(self, position: Manifest) -> Staged | None:
         """The record that the output at this position had staged, if any."""
-        description = json.loads(self._read("stencil.json"))["description"]
+        description = _description(self._folder)
         partitions = description["graph"]["partitions"]
         # Other tiles are refused when the export is loaded.
         if all(it["tiles"] != [*self._tiling.tiles] for it in description["fields"]):
             return None
-        if (first := next(self._lists(position.id, partitions), None)) is None:
+        if (first := next(parts(self._folder, position.id), None)) is None:
             return None
         record, time, iteration = first[1][:24].view(np.float64)
         shards = self._shards(position.id, partitions, int(record))
@@ -50,23 +51,32 @@ class Stages:
         tiles = [it for it in partitions if it < np.prod(tiling.tiles)]
         writers, _ = records.choose_writers(tiling, tiles, variables)
         plan = records.Plan("", "", tiling, variables, writers, min(tiles))
-        for writer, staged in self._lists(name, partitions):
+        for writer, staged in parts(self._folder, name):
             yield from records.assemble(plan, writer, record, staged)
 
-    def _lists(self, name: str, partitions: Sequence[int]) -> Iterator[tuple[int, Array]]:
-        """The lists of bytes of a field that are not empty, by partition."""
-        counts = np.frombuffer(self._read(f"{name}_count/c.0")[:-_CRC_BYTES], np.int64)
-        ahead, number = bytearray(), 0
-        for partition, count in zip(partitions, counts.tolist(), strict=True):
-            while len(ahead) < count:
-                ahead += self._read(f"{name}/c.{number}")[:-_CRC_BYTES]
-                number += 1
-            if count:
-                yield partition, np.frombuffer(ahead[:count], np.uint8)
-                del ahead[:count]
 
-    def _read(self, name: str | Path) -> bytes:
-        try:
-            return (self._folder / name).read_bytes()
-        except OSError as error:
-            raise BadInput(f"cannot read {self._folder / name}: {error.strerror}") from None
+def parts(folder: Path, name: str) -> Iterator[tuple[int, Array]]:
+    """What each writer holds in the staging field `name` of the export in `folder`."""
+    description = _description(folder)
+    if not any(it["name"] == name and it["is_stored"] for it in description["fields"]):
+        return
+    counts = np.frombuffer(_read(folder / f"{name}_count/c.0")[:-_CRC_BYTES], np.int64)
+    ahead, number = bytearray(), 0
+    for partition, count in zip(description["graph"]["partitions"], counts.tolist(), strict=True):
+        while len(ahead) < count:
+            ahead += _read(folder / f"{name}/c.{number}")[:-_CRC_BYTES]
+            number += 1
+        if count:
+            yield partition, np.frombuffer(ahead[:count], np.uint8)
+            del ahead[:count]
+
+
+def _description(folder: Path) -> Any:
+    return json.loads(_read(folder / "stencil.json"))["description"]
+
+
+def _read(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise BadInput(f"cannot read {path}: {error.strerror}") from None

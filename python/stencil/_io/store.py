@@ -16,11 +16,13 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from copy import deepcopy
 from dataclasses import replace
+from datetime import timedelta
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from stencil._io.calendars import unit_of
 from stencil._io.contents import TIME_CHUNK, Contents, encode
 from stencil._io.disk import listing, read_file, sync, sync_ancestors
 from stencil._io.drafts import DRAFTS, Drafts, all_drafts, revoke, taken_over
@@ -34,7 +36,7 @@ from stencil._io.manifest import (
     layout_digest,
 )
 from stencil._io.ownership import Claim, Staged
-from stencil._io.workspace import CHANGING, PREFIX, STAMP, deposit_name, workspaces
+from stencil._io.workspace import CHANGING, PREFIX, STAMP, Checksums, deposit_name, workspaces
 from stencil._native import zarr_group
 from stencil._shipping.files import unobserved
 from stencil.errors import BadInput, Error
@@ -47,6 +49,7 @@ class Record(NamedTuple):
     """The chunks of the time axis that it changes, by key."""
     shards: dict[Path, Path]
     """Where each file is, by where it belongs."""
+    iteration: int
 
 
 class Store:
@@ -80,6 +83,17 @@ class Store:
         """Whether it is the exported job's, which may still be writing to it."""
         return self._claim.heir is not None
 
+    @property
+    def is_replacing(self) -> bool:
+        """Whether `take_over` deletes another job's output."""
+        return self._claim.is_replacing
+
+    @property
+    def heir(self) -> Author:
+        """How the job begins in the store, if it is new there."""
+        early = [self._newcomer.early_tenure] if self._newcomer.export else []
+        return self._claim.heir or Author(tenures=early)
+
     def take_over(self) -> None:
         """Makes the store, or takes it from the driver that had it."""
         with self._explained():
@@ -93,8 +107,12 @@ class Store:
                 self._clear()
             elif manifest.levels is None:
                 self._credit_unnamed(manifest)
-            manifest.admit(self._newcomer.job, self._newcomer.driver, self._claim.heir)
-            manifest.arrays, manifest.layout = [*self._arrays], layout_digest(self._metadata)
+            is_continued = self.is_inherited or self._newcomer.job in manifest.jobs
+            if manifest.given_start is None or not is_continued:
+                manifest.given_start = self._contents.given_start
+            manifest.admit(self._newcomer.job, self._newcomer.driver, self.heir)
+            manifest.arrays = self.in_order(self._arrays)
+            manifest.layout = layout_digest(self._metadata)
             manifest.levels = digest(self._contents.levels)
             for name in self._growing:
                 (self._root / name / "c").mkdir(parents=True, exist_ok=True)
@@ -114,6 +132,66 @@ class Store:
         """Shows this job's first records, which are committed and in the workspace."""
         with self._lock, self._explained():
             self._publish(records)
+
+    def publish_staged(self, record: int, tenure: int | None) -> bool:
+        """Shows the next record, which is committed, if its files are in the workspace by now.
+
+        It was launched in `tenure`, or by an earlier driver if that is None. Only the last of those
+        is trusted then, since any other may have left a version that was never committed.
+        """
+        with self._lock, self._explained():
+            if self._own.parent is None and self._own.records == record:
+                launcher = Author(tenures=self._own.tenures[-2:-1] if tenure is None else [tenure])
+                if self._find_whole(record, launcher):
+                    self._publish(record + 1, launcher)
+            return self._own.records > record
+
+    def publish_left(self, iteration: int, staged: Checksums | None) -> bool:
+        """Stands in for a driver that is gone, and shows its job's records from before an export.
+
+        That was cut at this `iteration`. Returns whether the record that it has `staged` is shown.
+        """
+        with self._explained():
+            self._evict()
+            job = self._newcomer.job if self._own.parent is None else self._own.parent
+            author = self.manifest.jobs[job]
+            count = staged.record if staged else author.records
+            while not staged and (it := self._find(count, author)) and it.iteration < iteration:
+                count += 1
+            self._publish(count)
+            workspace = self._root / self.workspace
+            every = (it for each in self.manifest.jobs.values() for it in each.tenures)
+            noted = [it for it in every if staged and staged.are_noted(workspace, it)]
+        is_shown = not staged or any(self.publish_staged(count, it) for it in noted)
+        self.release()
+        return is_shown
+
+    def in_order(self, names: Iterable[str]) -> list[str]:
+        """Some arrays, in the order in which the store's first script gave them."""
+        known = self.manifest.arrays if self.manifest.levels is not None else []
+        return sorted(names, key=lambda it: known.index(it) if it in known else len(known))
+
+    def workspace_names(self) -> set[str]:
+        """Those of the files that workers have left, or are writing."""
+        with self._explained():
+            return {*listing(self._root / self.workspace)}
+
+    def release(self) -> None:
+        """Says that this driver will publish no more."""
+        self._drafts.release()
+
+    def check_count(self, records: int) -> None:
+        """Fails if the exported job took more than so many records before its export."""
+        heir, export = self.manifest.jobs.get(self._newcomer.job, self.heir), self._newcomer.export
+        if export and heir.parent and records < self.manifest.jobs[heir.parent].records:
+            with self._explained():
+                iteration = self._item("iteration", records)
+            if iteration < min(export.iteration, heir.parted or 0):
+                raise BadInput(
+                    f"the script writes only {records} records to {self._root} before the export, "
+                    "and would overwrite the exported job's others; call write where that job did, "
+                    "or name a new output"
+                )
 
     def begin_at(self, record: int) -> None:
         """Call it before this driver's first launch that may write a record, which is this one."""
@@ -217,12 +295,12 @@ class Store:
                 return
             author.records += 1
 
-    def _publish(self, records: int) -> None:
+    def _publish(self, records: int, launcher: Author | None = None) -> None:
         if records <= self._own.records:
             return
         job = self._newcomer.job if self._own.parent is None else self._own.parent
         for record in range(self.manifest.jobs[job].records, records):
-            self._adopt(record, self.manifest.jobs[job])
+            self._adopt(record, launcher or self.manifest.jobs[job])
         # In a copy from before the job had written, the parent's later records are not replaced.
         if (
             self._own.parted is not None
@@ -259,8 +337,13 @@ class Store:
                         self._root / key: workspace / deposit_name(tenure, record, key)
                         for key in keys
                     },
+                    int(iteration),
                 )
         return None
+
+    def _find_whole(self, record: int, author: Author) -> Record | None:
+        found = self._find(record, author)
+        return found if found and all(file.is_file() for file in found.shards.values()) else None
 
     def _in_place(self, record: int) -> set[Path]:
         folders = (self._root / name / "c" / str(record) for name in self._contents.fields)
@@ -275,9 +358,11 @@ class Store:
 
     def _is_repeated(self, record: int, author: Author) -> bool:
         """Whether a job has left a whole record in the workspace, and the shown one equals it."""
-        found = self._find(record, author)
-        is_whole = found and all(file.exists() for file in found.shards.values())
-        return bool(found and is_whole and self._is_in_place(record, found))
+        found = self._find_whole(record, author)
+        return bool(found and self._is_in_place(record, found))
+
+    def _check_comparable(self, record: int) -> None:
+        """Fails if a shown record may only seem to differ, since nothing tells what it holds."""
 
     def _adopt(self, record: int, author: Author) -> None:
         """Moves a record's files into place. If this driver dies, the next moves the rest.
@@ -291,6 +376,8 @@ class Store:
                 raise self._missing(record)
             if self._is_in_place(record, found):
                 return
+            if not found.times:
+                self._check_comparable(record)
             self._withdraw(record)
         self._place(record, found)
 
@@ -325,18 +412,26 @@ class Store:
     def _stamped(self, record: int, time: float, iteration: float) -> dict[str, bytes]:
         """The chunks of the time axis, by key, with a record's items set."""
         items: dict[str, Any] = {"time": time, "iteration": iteration}
-        if (start := self._contents.mean_start) is not None:
-            start = float(self.manifest.start or start)
+        if self._contents.mean_start is not None:
+            start = self._item("time", record - 1) if record else self._first_start(time)
             # Most calendars have no missing date, and readers would show that of the units.
-            if np.isnan(start) and self._contents.has_dates:
-                start = time
-            items["time_bounds"] = self._item("time", record - 1) if record else start, time
+            unknown = time if self._contents.has_dates else np.nan
+            items["time_bounds"] = unknown if start is None else start, time
         chunks = {}
         for name, item in items.items():
             key, chunk = self._contents.read_time_chunk(self._root, name, record)
             chunk[record % TIME_CHUNK] = item
             chunks[key] = encode(self._arrays[name], chunk)
         return chunks
+
+    def _first_start(self, end: float) -> float | None:
+        """When the first mean begins, if that is known, given when it ends."""
+        if given := self.manifest.start or self.manifest.given_start:
+            return None if np.isnan(float(given)) else float(given)
+        # Times often count from a date long before the run.
+        unit = unit_of(str(self._contents.attrs["time"].get("units")))
+        is_far = self._contents.has_dates and unit and not 0 <= end <= timedelta(366) / unit
+        return None if is_far else 0.0
 
     def _item(self, name: str, record: int) -> Any:
         return self._contents.read_time(self._root, name, record)

@@ -10,8 +10,8 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 import numpy as np
 
 from stencil._io import netcdf
-from stencil._io.cf import no_data
-from stencil._io.contents import describe_array, encode
+from stencil._io.cf import decode_zarr_fill_value, fill_values, no_data
+from stencil._io.contents import Contents, describe_array, encode
 from stencil._io.layout import Layout
 from stencil._native import ZarrArray
 from stencil.errors import BadInput
@@ -74,6 +74,19 @@ class Variable:
             face_land = replace(layout, shape=flat).land(land).copy()
         description = describe_array([0, *shape], [1, *shard], dtype.name, [1, *chunk])
         return Variable(field.name, layout, chosen, dtype, shard, face_land, description, is_netcdf)
+
+    @staticmethod
+    def in_netcdf(contents: Contents, name: str) -> Variable:
+        """As much of a stored one as it takes to copy its shards into a NetCDF file."""
+        metadata = contents.metadata()[name]
+        shape, dtype = metadata["shape"][1:], np.dtype(metadata["data_type"])
+        shard = metadata["chunk_grid"]["configuration"]["chunk_shape"][1:]
+        banded = int(np.argmax(np.not_equal(shape, shard)))
+        kinds = tuple("cells" if axis == banded else "whole" for axis in range(len(shape)))
+        layout = Layout(tuple(shape), kinds, (False,), 0, False)
+        fills = (decode_zarr_fill_value(it, dtype) for it in fill_values(contents.attrs[name]))
+        description = describe_array([0, *shape], [1, *shard], dtype.name, [1, *shard])
+        return Variable(name, layout, {}, dtype, shard, None, description, True, tuple(fills))
 
     def key(self, record: int, shard: Sequence[int]) -> str:
         """The path in the store of one of its shards."""

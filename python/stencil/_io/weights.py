@@ -10,7 +10,6 @@ from __future__ import annotations
 import hashlib
 from collections.abc import Iterator
 from contextlib import contextmanager
-from copy import deepcopy
 from dataclasses import dataclass
 from math import prod
 from typing import NamedTuple
@@ -53,8 +52,31 @@ class Side(NamedTuple):
     cells_min: int
     """How many cells the grid must have, for the links to fit."""
     shape: tuple[int, ...] | None
-    labels: Labels | None
-    """The latitudes and longitudes of the cells."""
+    places: tuple[Array, ...] = ()
+    """The latitudes and the longitudes of the cells, flattened."""
+
+    @property
+    def labels(self) -> Labels | None:
+        """Those places, if the cells lie on two axes."""
+        if not (self.places and self.shape and len(self.shape) == 2):
+            return None
+        return _labels(*(it.reshape(self.shape) for it in self.places))
+
+    def shaped_like(self, shape: tuple[int, ...]) -> Side:
+        """Gives it this shape if its own is only a count of as many cells, or has spare ones."""
+        if not self.shape or prod(self.shape) != prod(shape) or sorted(self.shape) == sorted(shape):
+            return self
+        own = tuple(it for it in self.shape if it != 1)
+        if len(own) > 1 and own != tuple(it for it in shape if it != 1):
+            return self._replace(shape=own)
+        if len(shape) == 2 and self.places:
+            # Its cells may run along the other axis first. Neighbours lie close together.
+            def spread(shape: tuple[int, ...]) -> float:
+                return float(np.median(abs(np.diff(points.reshape(-1, *shape), axis=1)).sum(0)))
+
+            points = np.exp(1j * np.radians(self.places))
+            shape = min(shape, shape[::-1], key=spread)
+        return self._replace(shape=shape)
 
     def check(self, shape: tuple[int, ...], other: str) -> None:
         """Fails unless it can be the grid of `other`, which has this shape."""
@@ -66,14 +88,20 @@ class Side(NamedTuple):
             raise BadInput(f"{self.what} has {own}, but {other} has {shape}")
 
     def match(
-        self, shape: tuple[int, ...], axes: Axes | None, other: str
+        self, shape: tuple[int, ...], axes: Axes | None, other: str, is_centred: bool = False
     ) -> tuple[tuple[int, ...], Alignment]:
-        """Its own shape, and how to rearrange it to suit `other`. With no `axes`, by position."""
+        """Its own shape, and how to rearrange it to suit `other`. With no `axes`, by position.
+
+        Unless it `is_centred`, its points may be staggered from the grid's.
+        """
+        side = self.shaped_like(shape)
         alignment = Alignment((), tuple(range(len(shape))), (None,) * len(shape))
-        if axes and self.labels and len(self.labels.dims) == len(shape):
-            alignment = deepcopy(axes).align(self.labels, axes.dims, self.what)
+        if axes and (labels := side.labels) and len(shape) == 2:
+            alignment = axes.fit(labels, self.what, is_centred)
+        elif side.shape != self.shape and side.shape == shape[::-1]:
+            side = self._replace(places=()).shaped_like(shape)
         own = tuple(shape[alignment.order.index(it)] for it in range(len(shape)))
-        self.check(own, other)
+        side.check(own, other)
         return own, alignment
 
 
@@ -130,20 +158,28 @@ class Weights:
     @staticmethod
     def scan(path: str) -> tuple[Weights, Side, Side]:
         """Checks a file, and returns its index, its source and its target."""
-        blocks, counts = [], [0, 0]
+        blocks, counts, masked = [], [0, 0], []
+        refusal = BadInput(f"{path} must count its cells from 1, and have finite weights")
         with _open(path) as file:
             for start in range(0, file.factors.shape[0], _BLOCK_LINKS):
                 (*cells, factors), digest = file.block(start)
-                if min(it.min() for it in cells) < 0 or not np.isfinite(factors).all():
-                    raise BadInput(f"{path} must count its cells from 1, and have finite weights")
+                # xESMF gives each masked target one weight, of NaN, from the first source cell.
+                is_mask = np.isnan(factors) & (cells[0] == 0)
+                if min(it.min() for it in cells) < 0 or not np.isfinite(factors[~is_mask]).all():
+                    raise refusal
+                masked.append(cells[1][is_mask])
                 counts = [max(n, int(it.max()) + 1) for n, it in zip(counts, cells, strict=True)]
                 blocks.append(_Block(start, int(cells[1].min()), int(cells[1].max()), digest))
             if not blocks:
                 raise BadInput(f"{path} holds no weights")
+            for block in blocks if (gaps := np.concatenate(masked)).size else ():
+                (_, targets, factors), _ = file.block(block.start)
+                if np.isin(targets[abs(factors) > 0], gaps).any():
+                    raise refusal
             return Weights(path, tuple(blocks)), file.side(0, counts[0]), file.side(1, counts[1])
 
     def links_to(self, cells: Array) -> Links:
-        """Reads the links to these distinct target cells, but for those whose factor is zero."""
+        """Reads the links to these distinct target cells, but for factors of zero or NaN."""
         order = np.argsort(cells, axis=None)
         wanted = cells.ravel()[order]
         found = [(order[:0], order[:0], np.zeros(0))]
@@ -155,7 +191,7 @@ class Weights:
                 if digest != block.digest:
                     raise BadInput(f"{self.path} has changed since the job began; put it back")
                 places = wanted.searchsorted(targets).clip(max=wanted.size - 1)
-                kept = (wanted[places] == targets) & (factors != 0)
+                kept = (wanted[places] == targets) & (abs(factors) > 0)
                 found.append((order[places[kept]], sources[kept], factors[kept]))
         return Links(cells.shape, *map(np.concatenate, zip(*found, strict=True)))
 
@@ -198,13 +234,12 @@ class _File:
     def side(self, nth: int, cells_min: int) -> Side:
         what = f"the {('source', 'target')[nth]} grid of {self._path}"
         if (lengths := self.factors.find(("src_grid_dims", "dst_grid_dims")[nth])) is None:
-            return Side(what, cells_min, None, None)
+            return Side(what, cells_min, None)
         # The file has them in Fortran's order.
         shape = tuple(int(it) for it in np.ravel(lengths.items[:])[::-1])
         found = [self.factors.find(it[nth]) for it in self._names[2:]]
-        places = [_degrees(it).reshape(shape) for it in found if it and it.shape == (prod(shape),)]
-        is_placed = len(places) == len(shape) == 2
-        return Side(what, cells_min, shape, _labels("ab"[nth], *places) if is_placed else None)
+        places = tuple(_degrees(it) for it in found if it and it.shape == (prod(shape),))
+        return Side(what, cells_min, shape, places if len(places) == 2 else ())
 
 
 def _degrees(angles: Stored) -> Array:
@@ -212,14 +247,17 @@ def _degrees(angles: Stored) -> Array:
     return np.degrees(items) if str(angles.attrs.get("units")).startswith("rad") else items
 
 
-def _labels(suffix: str, latitudes: Array, longitudes: Array) -> Labels:
-    """No grid has these names for its axes, so the points may be staggered from the grid's."""
-    lat, lon = f"lat_{suffix}", f"lon_{suffix}"
+def _labels(latitudes: Array, longitudes: Array) -> Labels:
+    """No grid has these names for its axes, so only the places tell which is which."""
+    lat, lon = "lat of the weights", "lon of the weights"
     attrs = {lat: {"units": "degrees_north"}, lon: {"units": "degrees_east"}}
-    if np.allclose(latitudes, latitudes[:, :1]) and np.allclose(longitudes, longitudes[:1]):
-        return Labels((lat, lon), {lat: latitudes[:, 0], lon: longitudes[0]}, attrs)
-
-    def coordinate(name: str, items: Array) -> Coordinate:
-        return Coordinate(name, ("j", "i"), items.shape, attrs[name], lambda at: items[np.ix_(*at)])
-
-    return Labels(("j", "i"), {}, {}, [coordinate(lat, latitudes), coordinate(lon, longitudes)])
+    for dims, (lats, lons) in (
+        ((lat, lon), (latitudes, longitudes)),
+        ((lon, lat), (latitudes.T, longitudes.T)),
+    ):
+        if np.allclose(lats, lats[:, :1]) and np.allclose(lons, lons[:1]):
+            return Labels(dims, {lat: lats[:, 0], lon: lons[0]}, attrs)
+    plane, places = ("(dim_0)", "(dim_1)"), {lat: latitudes, lon: longitudes}
+    return Labels(
+        plane, {}, {}, [Coordinate.holding(k, plane, it, attrs[k]) for k, it in places.items()]
+    )

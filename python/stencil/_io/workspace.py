@@ -4,15 +4,34 @@ from __future__ import annotations
 
 import secrets
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import quote
 
-from stencil._io.disk import listing, replace_file
+from stencil._io.disk import listing, read_file, replace_file
 
 STAMP = "stamp"
 """The key of the file with a record's time and iteration, and the keys of its shards."""
 PREFIX = ".job-"
+DRAFT = "draft-"
+"""How the name of a file begins while a worker writes it."""
 CHANGING = "arrays"
 """A file in the workspace. While arrays are made or deleted, it lists all that may exist."""
+
+
+class Checksums(NamedTuple):
+    """What tells a staged record from any other version of it."""
+
+    record: int
+    by_writer: dict[int, bytes]
+
+    def are_noted(self, workspace: Path, tenure: int) -> bool:
+        """Whether every writer has deposited this very record in a tenure."""
+        return all(
+            (read_file(workspace / note_name(tenure, writer)) or b"").startswith(
+                it, 8 * self.record
+            )
+            for writer, it in self.by_writer.items()
+        )
 
 
 def workspaces(root: Path) -> list[Path]:
@@ -22,7 +41,7 @@ def workspaces(root: Path) -> list[Path]:
 
 def deposit(workspace: Path, tenure: int, record: int, key: str, content: bytes) -> None:
     """Leaves a file of a record in the workspace, for the driver to move to `key`."""
-    draft = workspace / f"draft-{secrets.token_hex(8)}"
+    draft = workspace / f"{DRAFT}{secrets.token_hex(8)}"
     replace_file(workspace / deposit_name(tenure, record, key), content, draft)
 
 

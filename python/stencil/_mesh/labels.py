@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
-from typing import TypeAlias
+from dataclasses import dataclass, field
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -41,6 +41,22 @@ class MeshAxes(Axes):
     places: Places
     digest: str
     """That of the connectivity, by which an export knows its mesh."""
+    siblings: list[MeshAxes] = field(default_factory=list)
+    """Those of the mesh's other locations, with which it shares its levels."""
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {name: it for name, it in super().__getstate__().items() if name != "siblings"}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        super().__setstate__(state | {"siblings": []})
+
+    def _share_levels(self) -> None:
+        for other in self.siblings:
+            self.take_levels(other, other.extra_dims)
+
+    def add_coords(self, lengths: Mapping[str, int], coords: Mapping[str, Any]) -> None:
+        self._share_levels()
+        super().add_coords(lengths, coords)
 
     def align(
         self,
@@ -60,11 +76,13 @@ class MeshAxes(Axes):
         coords = {dim: it for dim, it in labels.coords.items() if it.size != self.length}
         others = [it for it in labels.auxiliary if self.length not in it.shape]
         levels = labels._replace(coords=coords, auxiliary=others)
+        self._share_levels()
         return super().align(levels, own_dims, what, relabelled)
 
     def coordinates(
         self, lengths: Mapping[str, int]
     ) -> dict[str, tuple[tuple[str, ...], Array, Attributes]]:
+        self._share_levels()
         own = {name: (self.dims, *it) for name, it in self.places.items()}
         return super().coordinates(lengths) | own
 

@@ -112,6 +112,12 @@ impl Job {
         self.block.is_newest(value.id())
     }
 
+    /// Whether the cluster has told the driver `value`, so that its block is committed. It never waits.
+    pub fn is_known(&self, value: Value) -> Result<bool> {
+        let value = self.value_id(value)?;
+        Ok(self.session().is_some_and(|it| it.value(value).is_some()))
+    }
+
     /// A scalar that loops can carry from round to round, and that branches can change.
     pub fn variable(&mut self, initial: impl Into<Param>) -> Result<Variable> {
         let initial = self.arg(initial.into())?;

@@ -19,6 +19,7 @@ use stencil_protocol::export::{
 };
 use stencil_protocol::record::decode_scalars;
 
+use super::orders::contradiction;
 use crate::session::OTHER_LAUNCHES;
 use crate::{DriverState, Job, Misuse, Param, Result};
 
@@ -287,15 +288,13 @@ fn check_labels(ours: &FieldDescription, theirs: &FieldDescription) -> Result<()
     for (axis, (name, exported)) in ours.dims.iter().zip(&theirs.dims).enumerate() {
         let orders = ours.orders.get(axis).zip(theirs.orders.get(axis));
         let cells = ours.shape.get(axis).copied().unwrap_or(1);
-        let orders = orders.filter(|(a, b)| contradict(a, b, cells));
-        let why = match (are_alike(name, exported), orders) {
+        let change = orders.and_then(|(a, b)| contradiction(a, b, cells));
+        let why = match (are_alike(name, exported), change) {
             (false, _) if theirs.dims.iter().any(|other| are_alike(name, other)) => {
                 let [ours, theirs] = [ours, theirs].map(|it| it.dims.join(", "));
                 format!("`{field}` now has the axes ({ours}), and was exported with ({theirs})")
             }
-            (true, Some((order, exported))) => {
-                format!("`{name}` of `{field}` is now {order}, and was exported as {exported}")
-            }
+            (true, Some(change)) => format!("`{name}` of `{field}` {change}"),
             _ => continue,
         };
         return Err(format!(
@@ -304,19 +303,6 @@ fn check_labels(ours: &FieldDescription, theirs: &FieldDescription) -> Result<()
         ));
     }
     Ok(())
-}
-
-/// Whether two [orders](AxisLabel::order) run in opposite directions, or have seams that lie more
-/// than half of one of so many `cells` apart. Seams are rounded, so two more degrees are allowed.
-fn contradict(first: &str, second: &str, cells: u64) -> bool {
-    let near = (180 / cells.max(2)) as i16 + 2;
-    let orders = [first, second];
-    let ways = orders.map(|it| it.split_whitespace().next());
-    let seams = orders.map(|it| it.split_whitespace().find_map(|word| word.parse::<i16>().ok()));
-    let is_far =
-        |a: i16, b: i16| (near + 1..360 - near).contains(&a.wrapping_sub(b).rem_euclid(360));
-    matches!(ways, [Some(a), Some(b)] if a != b)
-        || matches!(seams, [Some(a), Some(b)] if is_far(a, b))
 }
 
 /// Whether two names of axes are like `lat` and `Latitude`, or `x` and `x_face`.
@@ -358,6 +344,12 @@ impl Job {
     /// Whether the job was resumed from an export that the driver has yet to load.
     pub fn is_import_pending(&self) -> bool {
         self.pending_import().is_some()
+    }
+
+    /// Whether the driver has yet to begin the resumable loop that its job's export was cut in.
+    pub fn is_before_exported_loop(&self) -> bool {
+        let has_point = |it: &Origin| it.contents.description.restart_point.is_some();
+        !self.has_resumable_loop && self.origin().is_some_and(has_point)
     }
 
     /// Lets the field with this name begin empty, or as zeros, where the export's record ends.

@@ -16,6 +16,7 @@ mod earlier_release;
 mod files;
 mod fingerprint;
 mod import;
+mod orders;
 mod restart;
 mod scopes;
 mod scratch;
