@@ -293,7 +293,7 @@ class Axes:
             raise BadInput(
                 f"the {found.kind}s of {what} lie between those of the "
                 + ("weights' source" if self.is_centred else "grid's cells")
-                + ", so they do not match; make the weights for these points, "
+                + ", so it does not match; make the weights for these points, "
                 + ("" if self.is_centred else "give a staggered field in place of the grid, ")
                 + "or go by position with align=False"
             )
