@@ -24,7 +24,7 @@ from stencil._io.input import Source, Target
 from stencil._io.interpolation import Interpolator, Method, Packed, Regridding, Timeline
 from stencil._io.layout import Layout
 from stencil._io.series import Series
-from stencil._io.weights import Weights
+from stencil._io.weights import Side, Weights
 from stencil._shipping.files import unobserved
 from stencil.errors import BadInput
 from stencil.fields import TiledField, Use
@@ -62,11 +62,15 @@ class Forcing(Described):
         regridding, records, axes = None, target._replace(dtype="float64"), grid._axes
         if options.weights is not None:
             weights = venue.resolve(options.weights)
-            regridding, records, axes = _regridding(weights, paths[0], records, axes, options)
+            scanned = Weights.scan(weights)
+            regridding, records, axes = _regridding(scanned, paths[0], records, axes, options)
         known = axes if options.align else None
         self._timeline, self._has_epoch = _timeline(paths, records, known, options)
         levels = records.dims[: -axes.count] if regridding and known else ()
-        if levels:
+        if regridding and known:
+            _name_for_record(
+                self._timeline.series, target, scanned[1].recorded_dims("a") or axes.dims
+            )
             grid._axes.take_levels(axes, levels)
         interpolator = Interpolator(self._timeline, layout, regridding, float(options.fill))
         self._kernel = Packed(name, interpolator)
@@ -185,15 +189,31 @@ def _timeline(
     return timeline, has_epoch
 
 
+def _name_for_record(series: Series, field: Target, plane: tuple[str, ...]) -> None:
+    """Gives the files' axes names that depend only on the declaration, since the job's record
+    holds a digest of them. They have been matched by now."""
+    names = field.dims or [f"axis {it}" for it in range(len(field.layout.shape))]
+    dims = (*(it for axis, it in enumerate(names) if axis not in field.layout.split), *plane)
+    for at, file in enumerate(series.files):
+        layout = file.layout._replace(alignment=replace(file.layout.alignment, dims=dims))
+        series.files[at] = file._replace(layout=layout)
+
+
 def _regridding(
-    path: str, first_file: str, field: Target, axes: Axes, options: Options
+    scanned: tuple[Weights, Side, Side],
+    first_file: str,
+    field: Target,
+    axes: Axes,
+    options: Options,
 ) -> tuple[Regridding, Target, Axes]:
     """Matches a file of weights to a field. Also returns what its records must be matched to."""
-    weights, source, target = Weights.scan(path)
+    weights, source, target = scanned
     layout, count = field.layout, len(field.layout.split)
     cells = tuple(layout.shape[it] for it in layout.split)
     known = axes if options.align else None
     target_shape, alignment = target.match(cells, known, f"`{field.name}`")
+    if alignment.dims and not axes.dims:
+        alignment = replace(alignment, dims=target.recorded_dims("b"))
     with open_variable(first_file, options.variable) as stored:
         if not Counter(source.shape) <= Counter(stored.shape):
             tails = (stored.shape[-it:] for it in (1, 2, 3))

@@ -288,6 +288,8 @@ class Output:
             if self._is_loading and self._settled < self._written:
                 self._check_writers()
             self._store.check_count(self._written)
+            if self._is_loading:
+                self._store.check_whole(self._settled)
             self._take_over()
             self._store.begin_at(self._settled)
             self._has_begun = True

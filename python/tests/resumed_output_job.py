@@ -68,12 +68,16 @@ def main(it: Options) -> None:
 
 
 def wait_for_background_writes(outputs: list[Any]) -> None:
-    """Each writer's note has eight bytes for each record."""
+    """Each writer's note has eight bytes for each record. The settled ones are shown too."""
     for output in outputs:
         workspace = output._store._root / output._store.workspace
         size = 8 * output._written
         while output._has_begun and size:
             if sum(it.stat().st_size == size for it in workspace.glob("note-*")) >= 2:
+                break
+            time.sleep(0.02)
+        while output._has_begun and not output._closing.is_set():
+            if output._store.manifest.shown >= output._settled:
                 break
             time.sleep(0.02)
 

@@ -1,5 +1,7 @@
 """A committed record is shown, and no error or signal in the driver spoils one."""
 
+import errno
+import os
 import signal
 import subprocess
 import sys
@@ -12,6 +14,7 @@ import xarray as xr
 from support import PATIENCE_S, wait_for
 
 import stencil
+from stencil._io import records, workspace
 
 
 def shown(path: Path) -> list[list[float]]:
@@ -96,3 +99,20 @@ pirnt
     # Only a job that finishes removes its workspace.
     assert any(tmp_path.glob("u/time/.job-*")) != is_typed
     assert not is_typed or shown(tmp_path / "u") == [[1]]
+
+
+def test_a_worker_waits_for_room_on_the_outputs_disk(tmp_path: Path) -> None:
+    def fill_the_disk() -> None:
+        def deposit(*arguments: Any) -> None:
+            if next(failures, False):
+                raise OSError(errno.ENOSPC, "No space left on device")
+            workspace.deposit(*arguments)
+
+        if os.getpid() != driver:
+            failures, records.deposit = iter([True] * 4), deposit
+
+    driver = os.getpid()
+    with stencil.Job(reference=True) as job:
+        job.setup(fill_the_disk)
+        job.output(tmp_path / "u", pair(job)).write()
+    assert shown(tmp_path / "u") == [[1, 2]]

@@ -190,3 +190,16 @@ with stencil.Job(workers=1) as job:
     line += "--resume-from", "exports", "--", "new"
     assert "would overwrite" in runs.cluster.run(*line, cwd=tmp_path, code=2)[1]
     assert runs.load("a.zarr").time.values.tolist() == [*range(6)]
+
+
+def test_a_backup_that_is_not_whole_is_refused_and_left_as_it_is(runs: Runs) -> None:
+    runs(BOTH, 9, stop=25)
+    shutil.copytree(manifest := runs.folder / "mean.nc.stencil", runs.folder / "backup")
+    runs.export(BOTH, 45)
+    runs(BOTH)
+    shutil.rmtree(manifest)
+    (runs.folder / "backup").rename(manifest)
+    assert "an older copy" in runs(["mean.nc"], 2)
+    runs.check("mean.nc", range(10, 61, 10))
+    shutil.rmtree(runs.folder / "a.zarr/salt/c/1")
+    assert "lacks a file of record 1" in runs(["a.zarr"], 2)

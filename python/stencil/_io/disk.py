@@ -2,9 +2,16 @@
 
 from __future__ import annotations
 
+import errno
 import os
+import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+
+FULL = errno.ENOSPC, errno.EDQUOT
+FULL_PATIENCE_S = 60.0
+"""An output waits so long for room on its disk, before it fails its job."""
 
 
 def read_file(path: Path) -> bytes | None:
@@ -26,6 +33,18 @@ def replace_file(path: Path, content: bytes, draft: Path) -> None:
     sync(draft)
     draft.replace(path)
     sync(path.parent)
+
+
+def until_there_is_room(write: Callable[[], None]) -> None:
+    """Calls `write`, and for some time again while its disk is full."""
+    deadline_s = time.monotonic() + FULL_PATIENCE_S
+    while True:
+        try:
+            return write()
+        except OSError as error:
+            if error.errno not in FULL or time.monotonic() > deadline_s:
+                raise
+        time.sleep(0.5)
 
 
 def sync_ancestors(folder: Path) -> None:

@@ -68,6 +68,12 @@ class Manifest:
     """The `start` of the script that made it, or "" if that gave none. A resumed one may differ."""
     lacks_set_up: bool = False
     """Whether it leaves out what a script writes and samples before its resumable loop."""
+    shard_counts: list[list[int]] = field(default_factory=list)
+    """Pairs of a record, and how many files it and the following ones have."""
+
+    def shard_count(self, record: int) -> int | None:
+        """How many files a record has, unless commit 9819ecfa or an earlier one wrote it."""
+        return next((n for first, n in reversed(self.shard_counts) if first <= record), None)
 
     @property
     def prefix(self) -> str:

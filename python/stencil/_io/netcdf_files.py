@@ -21,6 +21,8 @@ _DIGITS = {"year": 4, "month": 2, "day": 2, "hour": 2}
 _INDEX = "files.json"
 _OPEN = Path("open")
 """A file in the workspace. While a driver has a file open to change it, this says which."""
+CUTTING = "cutting"
+"""Another. While it exists, the files may still show records that the manifest has withdrawn."""
 _DIGEST_BYTES, _DIGESTS_IN_A_FILE = 16, 1024
 """Each record has a digest, which tells what it holds once its file is moved or compressed."""
 _COPY_BYTES = 16 << 20
@@ -95,6 +97,17 @@ class Index:
                 raise _in_the_way(folder / name)
         if shown and not self._pattern.parts:
             self._require(_File(0, {}), shown)
+
+    def surplus(self, shown: int) -> tuple[Path, int] | None:
+        """A file that shows more than so many records, and the iteration of the first such one."""
+        file = self._holder(shown)
+        if (self._workspace / CUTTING).exists() or not (end := self._offset(file, shown + 1)):
+            return None
+        at = end - self._template.record_bytes + self._template.offsets["iteration"]
+        with suppress(FileNotFoundError), open(self._path(file), "rb") as opened:
+            if file.first + int.from_bytes(opened.read(COUNT.stop)[COUNT]) > shown:
+                return self._path(file), int.from_bytes(os.pread(opened.fileno(), 8, at))
+        return None
 
     def check_cut(self, records: int) -> None:
         """Fails unless the output can be cut back to so many records."""

@@ -18,7 +18,7 @@ from stencil._io.contents import Contents
 from stencil._io.disk import read_file
 from stencil._io.manifest import Manifest, Newcomer
 from stencil._io.netcdf import Piece, Template
-from stencil._io.netcdf_files import Files, Index, Pattern
+from stencil._io.netcdf_files import CUTTING, Files, Index, Pattern
 from stencil._io.store import Record, Store
 from stencil._io.variables import Variable
 from stencil.errors import BadInput
@@ -31,6 +31,8 @@ class NetcdfStore(Store):
         self, pattern: Pattern, newcomer: Newcomer, contents: Contents, variables: list[Variable]
     ) -> None:
         self._pattern, self._variables = pattern, sorted(variables, key=lambda it: it.name)
+        self._is_cutting = True
+        """Whether the mark of a withdrawal may exist. An earlier driver may have left one."""
         if pattern.parts:
             if not contents.has_dates:
                 example = 'attrs={"time": {"units": "days since 2000-01-01"}}'
@@ -47,7 +49,19 @@ class NetcdfStore(Store):
 
     def _inspect(self) -> bytes | None:
         root = super()._inspect()
-        Index(self._pattern, self._template, self.workspace).check(self.manifest.shown)
+        index, shown = Index(self._pattern, self._template, self.workspace), self.manifest.shown
+        index.check(shown)
+        surplus, export = self.manifest.jobs and index.surplus(shown), self._newcomer.export
+        # A live driver may have added them since, and a resume writes those after its export again.
+        if (
+            surplus
+            and read_file(self._root / "zarr.json") == root
+            and not (export and self.is_inherited and surplus[1] >= export.next_iteration)
+        ):
+            raise BadInput(
+                f"{surplus[0]} has records that {self._root} does not know of, so that folder is "
+                "an older copy; put back one that is as new as the file, or name a new output"
+            )
         return root
 
     def _evict(self) -> None:
@@ -56,6 +70,9 @@ class NetcdfStore(Store):
 
     def _is_in_place(self, record: int, found: Record) -> bool:
         return not found.times and self._files.has(record, self._pieces(record, found))
+
+    def _is_whole(self, record: int) -> bool:
+        return True  # A complete file may have been moved away.
 
     def _check_comparable(self, record: int) -> None:
         self._files.check_comparable(record)
@@ -69,8 +86,15 @@ class NetcdfStore(Store):
         super()._withdraw(records)
 
     def _write_metadata(self, manifest: Manifest) -> None:
+        mark = f"{self.workspace}/{CUTTING}"
+        if manifest.shown < self.manifest.shown or not self.manifest.jobs:
+            self._drafts.write(mark, b"")
+            self._is_cutting = True
         super()._write_metadata(manifest)
         self._files.show(manifest.shown)
+        if self._is_cutting:
+            self._drafts.delete(self._root / mark)
+            self._is_cutting = False
 
     def _date(self, record: int) -> dict[str, int]:
         """What chooses a record's file. A mean goes by the middle of the time that it covers."""

@@ -8,6 +8,7 @@ from collections import deque
 from typing import NamedTuple
 
 from stencil import _native
+from stencil._io.disk import FULL, FULL_PATIENCE_S
 from stencil._io.store import Store
 from stencil._io.workspace import DRAFT
 from stencil.errors import Error
@@ -57,12 +58,15 @@ class Publisher(threading.Thread):
         self._waited = self._newest
 
     def run(self) -> None:
+        succeeded_s = time.monotonic()
         while not self._closing.wait(_PUBLISH_EVERY_S):
             try:
                 self.publish()
-                self.trouble = None
+                self.trouble, succeeded_s = None, time.monotonic()
             except Error as error:
-                self.trouble = error
+                is_full = getattr(error.__context__, "errno", None) in FULL
+                if not is_full or time.monotonic() - succeeded_s > FULL_PATIENCE_S:
+                    self.trouble = error
 
     def stop(self) -> None:
         self._closing.set()

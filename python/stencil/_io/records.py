@@ -17,7 +17,7 @@ import threading
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from math import prod
 from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias
@@ -25,6 +25,7 @@ from typing import Any, NamedTuple, TypeAlias
 import numpy as np
 
 from stencil import _native
+from stencil._io.disk import until_there_is_room
 from stencil._io.tiling import Numbering, Numberings, Tiling
 from stencil._io.variables import SHARD_BYTES, Variable
 from stencil._io.workspace import STAMP, deposit, note_name
@@ -186,7 +187,7 @@ def flush_output(plan: Plan, task: Task, staged: List, tenure: int) -> None:
     if not staged.items.size:
         return
     try:
-        _save(plan, tenure, task.partition, staged.items)
+        until_there_is_room(partial(_save, plan, tenure, task.partition, staged.items))
     except OSError as error:
         advice = (
             "; every machine must see that folder" if isinstance(error, FileNotFoundError) else ""

@@ -193,6 +193,23 @@ class Store:
                     "or name a new output"
                 )
 
+    def check_whole(self, records: int) -> None:
+        """Fails if one of the first records that are shown lacks a file, as in a copy that was made
+        while the store grew. Readers would take that for missing values."""
+        with self._explained():
+            for record in range(min(records, self.manifest.shown)):
+                if not self._is_whole(record):
+                    raise BadInput(
+                        f"{self._root} lacks a file of record {record}, so it may be a copy that "
+                        "was made while the job wrote; put back a whole one, or name a new folder"
+                    )
+
+    def _is_whole(self, record: int) -> bool:
+        count = self.manifest.shard_count(record)
+        return len(self._in_place(record)) >= (
+            len(self._contents.fields) if count is None else count
+        )
+
     def begin_at(self, record: int) -> None:
         """Call it before this driver's first launch that may write a record, which is this one."""
         with self._lock, self._explained():
@@ -299,8 +316,10 @@ class Store:
         if records <= self._own.records:
             return
         job = self._newcomer.job if self._own.parent is None else self._own.parent
-        for record in range(self.manifest.jobs[job].records, records):
-            self._adopt(record, launcher or self.manifest.jobs[job])
+        counts = {
+            record: self._adopt(record, launcher or self.manifest.jobs[job])
+            for record in range(self.manifest.jobs[job].records, records)
+        }
         # In a copy from before the job had written, the parent's later records are not replaced.
         if (
             self._own.parted is not None
@@ -310,6 +329,9 @@ class Store:
         manifest = deepcopy(self.manifest)
         for author in (manifest.jobs[job], manifest.jobs[self._newcomer.job]):
             author.records = max(author.records, records)
+        for record, count in counts.items():
+            if record >= manifest.shown and count != manifest.shard_count(record):
+                manifest.shard_counts.append([record, count])
         manifest.shown = max(manifest.shown, records)
         self._show(manifest)
         # What is left of those records are stamps, and files that a replay has written again.
@@ -364,10 +386,11 @@ class Store:
     def _check_comparable(self, record: int) -> None:
         """Fails if a shown record may only seem to differ, since nothing tells what it holds."""
 
-    def _adopt(self, record: int, author: Author) -> None:
+    def _adopt(self, record: int, author: Author) -> int:
         """Moves a record's files into place. If this driver dies, the next moves the rest.
 
-        Another job's record may be shown there. It stays if it is the same.
+        Another job's record may be shown there. It stays if it is the same. Returns how many
+        files it has.
         """
         if (found := self._find(record, author)) is None:
             raise self._missing(record)
@@ -375,11 +398,12 @@ class Store:
             if not all(file.exists() for file in found.shards.values()):
                 raise self._missing(record)
             if self._is_in_place(record, found):
-                return
+                return len(found.shards)
             if not found.times:
                 self._check_comparable(record)
             self._withdraw(record)
         self._place(record, found)
+        return len(found.shards)
 
     def _place(self, record: int, found: Record) -> None:
         placed = [*(self._root / key for key in found.times), *found.shards]
@@ -440,6 +464,7 @@ class Store:
         """Shows only this many records, and removes the shards of the others."""
         manifest = deepcopy(self.manifest)
         manifest.shown = records
+        manifest.shard_counts = [it for it in manifest.shard_counts if it[0] < records]
         for author in manifest.jobs.values():
             if author.records > records:
                 # It has lost records for good, and nothing that it has left can stand in for them.

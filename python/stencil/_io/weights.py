@@ -25,6 +25,7 @@ from stencil.task import Array
 
 _BLOCK_LINKS = 1 << 16
 """Links are read so many at a time, so that no process holds a whole file."""
+_LAT, _LON = "lat of the weights", "lon of the weights"
 
 
 class _Convention(NamedTuple):
@@ -61,6 +62,12 @@ class Side(NamedTuple):
         if not (self.places and self.shape and len(self.shape) == 2):
             return None
         return _labels(*(it.reshape(self.shape) for it in self.places))
+
+    def recorded_dims(self, suffix: str) -> tuple[str, ...]:
+        """What a forcing's kernel calls its axes. A rerun must ship the same names."""
+        if (labels := self.labels) is None:
+            return ()
+        return (f"lat_{suffix}", f"lon_{suffix}") if labels.dims == (_LAT, _LON) else ("j", "i")
 
     def shaped_like(self, shape: tuple[int, ...]) -> Side:
         """Gives it this shape if its own is only a count of as many cells, or has spare ones."""
@@ -249,7 +256,7 @@ def _degrees(angles: Stored) -> Array:
 
 def _labels(latitudes: Array, longitudes: Array) -> Labels:
     """No grid has these names for its axes, so only the places tell which is which."""
-    lat, lon = "lat of the weights", "lon of the weights"
+    lat, lon = _LAT, _LON
     attrs = {lat: {"units": "degrees_north"}, lon: {"units": "degrees_east"}}
     for dims, (lats, lons) in (
         ((lat, lon), (latitudes, longitudes)),

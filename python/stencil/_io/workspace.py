@@ -42,7 +42,11 @@ def workspaces(root: Path) -> list[Path]:
 def deposit(workspace: Path, tenure: int, record: int, key: str, content: bytes) -> None:
     """Leaves a file of a record in the workspace, for the driver to move to `key`."""
     draft = workspace / f"{DRAFT}{secrets.token_hex(8)}"
-    replace_file(workspace / deposit_name(tenure, record, key), content, draft)
+    try:
+        replace_file(workspace / deposit_name(tenure, record, key), content, draft)
+    except OSError:
+        draft.unlink(missing_ok=True)
+        raise
 
 
 def note_name(tenure: int, writer: int) -> str:
