@@ -117,8 +117,10 @@ class Output:
             self._take_over()
             self._declare_stages()
         self._skips_set_up = newcomer.skips_set_up
-        note = Note(path, newcomer.skips_set_up, heir.parent, heir.parted)
-        job._native.label(self._staged._handle, [(_NOTE, json.dumps(note._asdict()))])
+        earlier = export.notes.get(self._id) if export else None
+        self._exported = {*export.outputs} if export else set()
+        is_added = bool(earlier and earlier.is_added)
+        self._tell_exports(Note(path, newcomer.skips_set_up, heir.parent, heir.parted, is_added))
         self._choose_writers()
         self._written = self._settled = 0
         self._may_lack_samples = False
@@ -177,10 +179,23 @@ class Output:
             self._is_sample_left_out = False
         elif self._is_mean and not self._written:
             self._start_after_left_out()
-        for field in self._sums[1:] or self._fields:
+        checksum = None
+        for field in () if self._is_unrecorded() else self._sums[1:] or self._fields:
             checksum = self._job._native.checksum(field._handle, None)
         with signals.held():
             self._stage(time, checksum)
+
+    def _is_unrecorded(self) -> bool:
+        """Whether this write is from before an export whose job made none like it. A new output
+        stands in for one that the script has dropped, if there is any."""
+        if self._is_left_out and not self._is_resumed and not self._note.is_added:
+            is_added = self._exported <= {it._id for it in self._job._outputs}
+            self._tell_exports(self._note._replace(is_added=is_added))
+        return self._is_left_out and self._note.is_added
+
+    def _tell_exports(self, note: Note) -> None:
+        self._note = note
+        self._job._native.label(self._staged._handle, [(_NOTE, json.dumps(note._asdict()))])
 
     def _stage(self, time: Value | float, checksum: Any) -> None:
         """Makes a record's two launches. The first alone would spoil the next record."""

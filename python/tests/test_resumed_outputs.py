@@ -203,3 +203,22 @@ def test_a_backup_that_is_not_whole_is_refused_and_left_as_it_is(runs: Runs) -> 
     runs.check("mean.nc", range(10, 61, 10))
     shutil.rmtree(runs.folder / "a.zarr/salt/c/1")
     assert "lacks a file of record 1" in runs(["a.zarr"], 2)
+
+
+def test_a_script_with_no_state_may_add_an_output(runs: Runs) -> None:
+    runs.export(["a.zarr"], 20, is_declared=False)
+    runs.export(BOTH[::-1], 45, is_declared=False)
+    runs(BOTH[::-1], is_declared=False)
+    runs.check("a.zarr", range(10, 61, 10))
+    runs.check("mean.nc", range(30, 61, 10))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the export's record has a checksum for each dropped write",
+)
+def test_it_may_drop_one(runs: Runs) -> None:
+    runs.export(BOTH, 25, is_declared=False)
+    runs(["a.zarr"], is_declared=False)
+    runs.check("a.zarr", range(10, 61, 10))

@@ -308,14 +308,16 @@ class Axes:
     ) -> Alignment:
         """Compares labels with what is known, and learns nothing. All matching comes here.
 
-        With `may_stagger`, even a coordinate that has the name of the grid's may lie beside that.
+        With `may_stagger`, names bind nothing: a coordinate may lie beside its namesake.
         """
         if len(labels.dims) < self.count or (own_dims and len(own_dims) != len(labels.dims)):
             raise BadInput(f"{what} has the axes {labels.dims}, which do not suit its shape")
         dims = own_dims or self._first_dims(labels)
         order = self._order(dims, labels, what)
         attempt = partial(self._arrange, labels, dims, what, relabelled, may_stagger)
-        if (swapped := self._swapped(dims, labels, order)) is None:
+        if (
+            swapped := self._swapped(dims, labels, order, () if may_stagger else labels.dims)
+        ) is None:
             return attempt(order)
         tried = [it for it in (order, swapped) if self._has_lengths(dims, labels, it)] or [order]
         with suppress(BadInput):
@@ -323,10 +325,10 @@ class Axes:
         return attempt(tried[-1])
 
     def _swapped(
-        self, dims: tuple[str, ...], labels: Labels, order: tuple[int, ...]
+        self, dims: tuple[str, ...], labels: Labels, order: tuple[int, ...], named: Collection[str]
     ) -> tuple[int, ...] | None:
-        """The other order, if places can tell which axis is which, and names cannot."""
-        free = [at for at, dim in enumerate(dims) if dim in self._splits and dim not in labels.dims]
+        """The other order, if places can tell which axis is which, and neither is `named`."""
+        free = [at for at, dim in enumerate(dims) if dim in self._splits and dim not in named]
         ours = {it.kind for it in self.landmarks if it.kind}
         theirs = {geographic_kind(it.name, it.attrs) for it in labels.every} - {None}
         if not len(free) == len(ours) == len(theirs) == 2:

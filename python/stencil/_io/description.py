@@ -14,7 +14,7 @@ from stencil._io import cf
 from stencil._io.axes import Assumption, Axes
 from stencil._io.calendars import encode_time
 from stencil._io.contents import Contents
-from stencil._io.coordinates import geographic_attrs, is_text
+from stencil._io.coordinates import geographic_attrs, geographic_kind, is_text
 from stencil._io.labels import Coordinate, Labels, attrs_of
 from stencil._io.variables import Levels, Variable
 from stencil.errors import BadInput
@@ -109,13 +109,17 @@ def _assume(
     fields: Sequence[TiledField], renamed: Mapping[str, str], given: Sequence[Coordinate]
 ) -> None:
     """Binds the grid to the order of the coordinates that an output is given."""
-    for coordinate in given:
+    places = [it for it in given if geographic_kind(it.name, it.attrs)]
+    # Each counts even if another cannot be compared. Only together may they show a transposition.
+    for some in [places] * (len(places) > 1) + [[it] for it in given]:
         for field in fields:
             axes = field.grid._axes
             own = field._dims_among(axes.default_dims())
             split = [own[axis] for axis in field._layout.split]
-            own = [it for it in own if it in split or renamed[it] in coordinate.dims]
-            if (labels := Labels.holding([renamed[it] for it in own], [coordinate])).every:
+            own = [
+                it for it in own if it in split or any(renamed[it] in each.dims for each in some)
+            ]
+            if (labels := Labels.holding([renamed[it] for it in own], some)).every:
                 # A field's axes that have no names yet will get those of its first array.
                 dims = [it if field._dims or it in split else renamed[it] for it in own]
                 axes.assume(Assumption(labels, _OUTPUT, tuple(dims) if axes.dims else ()))

@@ -169,6 +169,8 @@ class Note(NamedTuple):
     parent: str | None
     parted: int | None
     """As in `Author`, if the job had yet to take the store over."""
+    is_added: bool = False
+    """Whether a resume has added the output, so that the record has no checksums for it before."""
 
 
 class Export(NamedTuple):
@@ -190,8 +192,11 @@ class Export(NamedTuple):
     """By the ids of its outputs. Those of commit 9819ecfa and earlier have none."""
 
     @property
-    def has_outputs(self) -> bool:
-        return bool(_makers(self))
+    def outputs(self) -> dict[str, str]:
+        """The ids of its outputs, and the job that made each."""
+        pattern = r"output \d+(?: record of ([^:]+)| of ([^:]+): record)"
+        ids = (re.fullmatch(pattern, it) for it in self.fields)
+        return {id[0]: id[1] or id[2] for id in ids if id}
 
     @property
     def next_iteration(self) -> int:
@@ -269,17 +274,10 @@ class Newcomer:
         """Whether this store was written by the exported job, or by one that it descends from."""
         return self.export is not None and (
             (self.export.job != UNNAMED and self.export.job in found.jobs)
-            or found.maker in _makers(self.export)
+            or found.maker in self.export.outputs.values()
         )
 
     def _unused(self, manifest: Manifest) -> Manifest:
         while manifest.id in self.others:
             manifest.number += 1
         return manifest
-
-
-def _makers(export: Export) -> set[str]:
-    ids = (
-        re.fullmatch(r"output \d+(?: record)? of ([^:]+)(?:: record)?", it) for it in export.fields
-    )
-    return {id[1] for id in ids if id}

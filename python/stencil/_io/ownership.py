@@ -112,7 +112,7 @@ class Claim:
         newcomer, export = self._newcomer, self._newcomer.export
         if export is None or (newcomer.is_in_own_record and not export.is_just_loaded):
             return not newcomer.is_repeated
-        if not (newcomer.is_repeated or newcomer.skips_set_up) or not export.has_outputs:
+        if not (newcomer.is_repeated or newcomer.skips_set_up) or not export.outputs:
             return True
         is_later = not found or self._follows(found, export)
         if export.notes:
