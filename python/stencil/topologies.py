@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike, DTypeLike
 from stencil import _native
 from stencil._driver.core import GridCore, JobCore, TopologyCore
 from stencil._driver.notebook import Described
-from stencil._io.axes import Axes
+from stencil._io.axes import Assumption, Axes
 from stencil._io.cf import Time
 from stencil._io.input import Target
 from stencil._io.labels import Labels, attrs_of
@@ -111,6 +111,8 @@ class Grid(Topology, GridCore):
             given = self._axes.align(labels, (), "the mask").take(given)
         elif labels and len(labels.dims) == len(self._axes.dims):
             given = self._axes.align_tiles(labels, given)
+        elif labels and given.shape == self.tiles:
+            self._axes.assume(Assumption(Labels(labels.dims, {}), "the mask"))
         if given.dtype.kind == "f" and np.isnan(given).any():
             raise BadInput("the mask holds NaN, which counts as true; give ~np.isnan(...) instead")
         if given.shape not in (self.shape, self.tiles):

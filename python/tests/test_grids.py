@@ -220,13 +220,13 @@ def test_a_field_of_booleans_stays_one(job, tmp_path):
 SURFACE = xr.DataArray(START, dims=("x", "y"), coords={"x": np.arange(8) * 45.0})
 
 
-def test_names_carry_over_to_other_grids_masks_and_output(tmp_path):
+def test_names_carry_over_from_masks_to_fields_and_output(tmp_path):
     with stencil.Job(reference=True) as job:
         by_tile = xr.DataArray([[1, 1], [0, 1]], dims=("y", "x"))
         declared = job.grid((8, 8), (2, 2), dims=("x", "y"), mask=by_tile)
         assert declared.partitions == [0, 2, 3]
         wanted = declared.field("u", SURFACE).fetch()
-        grid = job.grid((8, 8), (2, 2), mask=by_tile)
+        grid = job.grid((8, 8), (2, 2), mask=by_tile.T)
         v, w = grid.field("v", SURFACE.T), grid.field("w", START)
         w.upload(xr.DataArray(START.T, dims=("y_u", "x_u")))
         output = job.output(tmp_path / "out.zarr", v)

@@ -204,9 +204,14 @@ def off_centre(known: Sequence[Landmark], given: Sequence[Landmark]) -> Landmark
 
 def is_reordered(name: str, dims: Sequence[str], attrs: Attributes, old: Array, new: Array) -> bool:
     """Whether the `new` items of a coordinate are its `old` ones in another order."""
+    if len(dims) not in (1, 2) or not new.size or old.shape != new.shape:
+        return False
     same = dict(zip(dims, dims, strict=True))
     both = (Coordinate.holding(name, dims, it, attrs) for it in (old, new))
     earlier, laid = (Landmark.of(it, same, same, {}, keep=True) for it in both)
+    if len(dims) == 1 and not (earlier.is_numeric and direction(earlier, dims[0])):
+        # Mending the scattered places of a mesh may change their ranks.
+        return bool(coordinates.permutation(old, new))
     rolls: Picks = {}
     _undo_roll([earlier], [Coordinate.holding(name, dims, new, attrs)], same, same, rolls, ())
     rolled = Landmark.of(Coordinate.holding(name, dims, new, attrs), same, same, rolls, keep=False)
