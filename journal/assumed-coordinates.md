@@ -12,7 +12,7 @@ Only the last option was built.
 | Give the grid their names and coordinates | Outputs would gain axes that are named after a file of weights, and an output's kilometres would refuse a file's degrees |
 | **Keep them as assumptions** | Chosen |
 
-An assumption is a set of labels in the grid's order. An array is matched to what the grid knows and to what it assumes, by the one function `Axes._match`.
+An assumption is a set of labels in the grid's order. An array is matched to what the grid knows and to what it assumes, by the one function `KnownAxes._match`.
 Whenever the grid learns something, every assumption is matched again, and must still be in order. Weights must also lie at the same places. An output's
 coordinates may be in another measure, so they count only where they can be compared. Grids that have shared a launch are checked against each other at the same moments.
 
