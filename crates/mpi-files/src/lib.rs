@@ -20,14 +20,20 @@ mod exports;
 #[cfg(any(test, fuzzing))]
 #[path = "tests/fuzzing.rs"]
 pub mod fuzzing;
+pub mod identities;
 mod inputs;
+mod mailbox;
 mod merging;
+pub mod nameless;
 #[cfg(target_arch = "x86_64")]
 mod names;
+mod notes;
 mod outputs;
+mod plan;
 mod recorder;
 mod stage;
 mod store;
+mod sums;
 #[cfg(target_arch = "x86_64")]
 mod system_call;
 #[cfg(target_arch = "x86_64")]
@@ -36,14 +42,25 @@ mod undo;
 
 use std::ops::Range;
 use std::os::fd::RawFd;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 
-pub use exports::{check_descent, forget, note_needs, number_attempt, prepare};
+pub use descriptors::note_standard_streams;
+pub use exports::{check_descent, forget, generation_of, note_needs, number_attempt, prepare};
+pub use mailbox::{Mailbox, Variables};
 pub use merging::prune;
+pub use plan::would_put_back;
 pub use recorder::Recorder;
 pub use undo::roll_back;
 
 static RECORDER: Mutex<Option<Recorder>> = Mutex::new(None);
+/// Whether the filter traps `stat` and its like, which it does only once that is needed.
+static SEES_STATUS_CALLS: AtomicBool = AtomicBool::new(false);
+
+/// The signals by which a process is usually ended from outside.
+pub const KILLS: [i32; 4] = [libc::SIGKILL, libc::SIGTERM, libc::SIGHUP, libc::SIGINT];
+/// Is told before a watched process sends itself one of those, unless it is passing one on.
+pub static ON_OWN_KILL: OnceLock<fn(i32)> = OnceLock::new();
 
 /// This process's recorder, if it has one. Calls are not watched while it is locked.
 pub fn recorder() -> MutexGuard<'static, Option<Recorder>> {
@@ -51,7 +68,8 @@ pub fn recorder() -> MutexGuard<'static, Option<Recorder>> {
 }
 
 /// From now on, shows this process's calls to its [`recorder`], and ends the process at any call
-/// that cannot be undone. Writes to `own_fds` and to the present standard streams are not watched.
+/// that cannot be undone. Writes to `own_fds` and to the [standard streams](note_standard_streams) are
+/// not watched.
 pub fn watch(own_fds: Range<RawFd>) -> anyhow::Result<()> {
     #[cfg(target_arch = "x86_64")]
     return trap::install(own_fds);
@@ -60,4 +78,10 @@ pub fn watch(own_fds: Range<RawFd>) -> anyhow::Result<()> {
         _ = own_fds;
         anyhow::bail!("MPI ranks run only on x86-64 processors")
     }
+}
+
+/// Does the same again, if a file has since been given the first [alias](identities::show_as).
+pub fn watch_identities(own_fds: Range<RawFd>) -> anyhow::Result<()> {
+    let is_due = !identities::are_all_real() && !SEES_STATUS_CALLS.load(Ordering::Relaxed);
+    if is_due { watch(own_fds) } else { Ok(()) }
 }

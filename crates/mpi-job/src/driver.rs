@@ -4,8 +4,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use stencil_client::protocol::client::{JobSpec, Refusal};
-use stencil_client::{Cluster, DriverState, Job, Launch, Result};
+use stencil_client::{Cluster, DriverState, Error, FieldRef, Job, Launch, Result};
 use stencil_model::{Dtype, Edge, Edit, Grid, Layout, PartitionId, Reduce, Topology};
+use stencil_mpi_files as files;
 
 use crate::exports::ExportWatch;
 use crate::{Program, kernel, output, pace};
@@ -16,7 +17,7 @@ pub fn drive(job: &mut Job, program: &Program, cluster: &Cluster, spec: &JobSpec
     declare_ranks(job, program.ranks)?;
     let images = job.field("images", Layout::List(Dtype::U8))?;
     let printed = job.field("printed", Layout::List(Dtype::U8))?;
-    // A rank takes its environment from its image, so a later driver's may differ.
+    // The job keeps the variables of its first driver, so a later driver's may differ.
     let identity = encode(Program { variables: Vec::new(), is_logged: false, ..program.clone() });
     let state = |budget: u64, first: u64| DriverState {
         data: identity.clone().into(),
@@ -34,42 +35,75 @@ pub fn drive(job: &mut Job, program: &Program, cluster: &Cluster, spec: &JobSpec
         };
         [budget, first] = numbers;
     }
-    if let Err(error) = stencil_mpi_files::prepare(folder, first, id) {
-        let why = format!("{error:#}");
-        job.fail(&why);
-        return Err(Refusal::Invalid(why).into());
-    }
+    let mailbox =
+        files::Mailbox::prepare(folder, first, id, &program.variables).map_err(|error| {
+            let why = format!("{error:#}");
+            job.fail(&why);
+            Refusal::Invalid(why)
+        })?;
+    // The log of a job that an earlier release began has its variables, and no phase of checks.
+    let has_old_log = mailbox.is_none();
+    let variables = if has_old_log { program.variables.clone() } else { Vec::new() };
+    let mut config = encode((Program { variables, ..program.clone() }, first));
+    config.extend(mailbox.iter().flat_map(|it| it.0.as_os_str().as_encoded_bytes()));
     let checkpoint_every = spec.checkpoint_every_ms.map(Duration::from_millis);
     let mut exports = ExportWatch::new(cluster, &spec.name, checkpoint_every);
-    let kernel = job.builtin_with(kernel::NAME, encode((program, first)))?;
+    let kernel = job.builtin_with(kernel::NAME, config)?;
     let phase = |phase: u64| Launch::new(kernel).writes(images).param(phase).reduce(Reduce::Sum);
     let wanted = checkpoint_every.map_or(pace::ITERATION, |every| pace::ITERATION.min(every / 4));
     loop {
         let (began, is_repeat) = (Instant::now(), job.is_catching_up());
         // Each phase takes a reduced value of the one before, which makes a barrier.
-        let started = job.launch(&phase(kernel::START))?[0];
-        let opened = job.launch(&phase(kernel::OPEN).param(started))?[0];
+        let mut undo = phase(kernel::UNDO);
+        if !has_old_log {
+            undo = undo.param(job.launch(&phase(kernel::CHECK))?[0]);
+        }
+        let undone = job.launch(&undo)?[0];
+        let opened = job.launch(&phase(kernel::OPEN).param(undone))?[0];
         let run = phase(kernel::RUN).param(budget).param(opened);
         let has_ended = job.launch(&run.overwrites(printed).reduce(Reduce::Sum))?[0];
-        job.end_iteration()?;
-        job.fetch(printed)?.iter().for_each(|(_, printed)| output::show(printed));
+        let epoch = job.iteration().0;
+        let ran = end_and_show(job, printed).inspect_err(|error| {
+            if matches!(error, Error::Failed(_)) {
+                let texts = mailbox.iter().flat_map(|it| it.last_words(epoch));
+                // The job's failure is what its user must hear of.
+                _ = texts.flatten().try_for_each(|it| output::show(&it));
+            }
+        })?;
         if job.read(has_ended)?.u64() != 0 {
             let knows_exports = exports.update(folder, first, id);
             job.finish()?;
-            if knows_exports {
-                stencil_mpi_files::forget(folder, first);
+            // Without this mark, a resume takes the job for one that was cut off.
+            _ = files::note_needs(folder, first, id, &[], Some(epoch + 1));
+            // A resumed job's export still needs the store.
+            if knows_exports && first == id {
+                files::forget(folder, first);
             }
             return Ok(());
         }
         // A budget changes only where a restart point will tell a later driver of it.
         if !is_repeat {
-            budget = pace::next_budget(budget, began.elapsed(), wanted);
+            budget = pace::next_budget(budget, began.elapsed(), ran, wanted);
         }
         job.restart_point(state(budget, first))?;
         if exports.is_due() {
             exports.update(folder, first, id);
         }
     }
+}
+
+/// Ends an iteration, shows what it has printed, and returns for how long the ranks ran.
+fn end_and_show(job: &mut Job, printed: FieldRef) -> Result<Duration> {
+    job.end_iteration()?;
+    let mut ran = Duration::ZERO;
+    for (_, printed) in job.fetch(printed)?.iter() {
+        if let Err(why) = output::show(printed) {
+            job.detach();
+            return Err(Refusal::Invalid(format!("{why}; run the same line again to go on")).into());
+        }
+        ran += output::running_time(printed);
+    }
+    Ok(ran)
 }
 
 const OTHER_PROGRAM: &str = "the job began with another command, number of ranks or working \

@@ -34,7 +34,7 @@ impl Failure {
         let (code, cause, default) = match (status.signal(), status.code().unwrap_or(0)) {
             (None, 0) => (1, Cause::Program, "it ended without calling MPI_Finalize".into()),
             (None, code) => (code, Cause::Program, "it exited".into()),
-            (Some(signal @ (libc::SIGKILL | libc::SIGTERM | libc::SIGHUP | libc::SIGINT)), _) => {
+            (Some(signal), _) if stencil_mpi_files::KILLS.contains(&signal) => {
                 (128 + signal, Cause::Killed, "it was killed".into())
             }
             (Some(signal), _) => {
@@ -48,6 +48,11 @@ impl Failure {
             message: format!("MPI rank {rank}{CODE_MARK}{code}: {why}{lead}{last_lines}"),
             cause,
         }
+    }
+
+    /// That of an image which cannot be restored here, for this reason.
+    pub fn of_unlike_machine(why: String) -> Self {
+        Self { message: format!("what a rank's image needs ({why})"), cause: Cause::UnlikeMachine }
     }
 
     /// The error of the rank's task. A kill ends the worker instead, which rolls the job back.

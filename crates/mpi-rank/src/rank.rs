@@ -177,7 +177,7 @@ impl Rank {
         self.slot().is_finalized.store(true, Relaxed);
     }
 
-    fn spend(&mut self, ticks: u32) {
+    pub fn spend(&mut self, ticks: u32) {
         while self.clock >= self.budget {
             self.stop(Report::Spent);
         }
@@ -212,7 +212,8 @@ impl Rank {
                 action => {
                     if action == Order::RUN {
                         self.clock = 0;
-                        on_epoch(order.round.iteration());
+                        on_epoch(order.round.iteration())
+                            .unwrap_or_else(|why| process::refuse(&why));
                     }
                     self.has_progressed &= action != Order::RUN_SETTLED;
                     (self.round, self.budget) = (order.round, order.budget as u32);

@@ -225,7 +225,7 @@ class KnownAxes:
             dims, (Coordinate.holding(it.name, it.dims, it.values, it.attrs) for it in whole)
         )
 
-    def _known_difference(self, other: Axes) -> str | None:
+    def _known_difference(self, other: KnownAxes) -> str | None:
         if are_transposed(self.dims, other.dims):
             return f"have the axes {self.dims} and {other.dims}"
         for dim in self.dims:
