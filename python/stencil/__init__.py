@@ -51,7 +51,7 @@ def __dir__():
 _compilers.watch()
 # A script may write its inputs before it opens a job. Stencil's own processes need not listen.
 if not any(word.partition(".")[0] == "stencil" for word in sys.orig_argv[2:4]):
-    importlib.import_module("stencil._shipping.files").listen()
+    importlib.import_module("stencil._shipping.files").listen_to_script()
 # A host sends no kernels, so it need not know what its libraries held at first.
 if "stencil._hosting.host" not in sys.orig_argv[2:4]:
     _listed_imports.watch()

@@ -117,6 +117,7 @@ class Job(JobCore):
             opener = partial(self._cluster.open, *spec)
             if folder := cluster or os.environ.get("STENCIL_CLUSTER"):
                 self._trail = Trail(folder, self.name)
+            files.lift_fence(self.name)
             self._native = self._trail.open(self._cluster, opener) if self._trail else opener(False)
             naming.note_opened(named, self._native)
             if unfinished.jobs() and folder:
@@ -575,12 +576,14 @@ class Job(JobCore):
         self._is_open, interrupted = False, isinstance(error, KeyboardInterrupt)
         self._state = "finished" if error is None else "cancelled" if interrupted else "failed"
         unfinished.discard(self)
+        if self._cluster is not None and all(it.name != self.name for it in unfinished.jobs()):
+            files.on_leaving(self.name, error)
         if error is None and self._trail:
             self._trail.note_finish()
         self._launcher.close()
         self._loop_copies.clear()
         try:
-            blamed = error is not None and not interrupted
+            blamed = not (error is None or interrupted or files.is_refusal(self._native, error))
             has_ended = self._native.leave(
                 traceback.format_exception_only(error)[0].strip() if blamed else None
             )

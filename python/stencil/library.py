@@ -13,6 +13,7 @@ from stencil import _native
 from stencil._capture.platform import compares_machines
 from stencil._capture.settings import is_secret
 from stencil._driver import venue
+from stencil._earlier import libraries as earlier
 from stencil._libraries import compiling, levels, linking
 from stencil._native import Setup
 from stencil._shipping.first_driver import FirstDriver
@@ -46,7 +47,7 @@ class NativeKernel:
             )
         FirstDriver(job).require(facts)
         launch.native(self._context(job), setups, is_setup)
-        job.declare(launch, self.name, self.code)
+        job.declare(launch, self.name, earlier.as_logged(job, self.name, self.code))
         seen = dict(os.environb) if self.reads_environment else None
         here = os.getcwd() if self.opens_files else None
         return lambda: (
@@ -134,4 +135,5 @@ def build(*sources: str | os.PathLike[str], flags: Sequence[str] = ()) -> Librar
         builds = levels.build([Path(it).absolute() for it in sources], flags, Path(folder))
         library = Library.__new__(Library)
         library._pack(builds, [flag[2:] for flag in flags if flag.startswith("-L")])
+        earlier.note_build(library._code, [Path(it).absolute() for it in sources], flags)
         return library

@@ -10,9 +10,9 @@ from types import FrameType, SimpleNamespace
 from typing import Any, NoReturn
 
 from stencil._driver.core import JobCore
-from stencil._shipping.prepared_files import PreparedFiles
 from stencil._state.carried import Surroundings
-from stencil._state.points import Codec, HeldElsewhere
+from stencil._state.effects import Effects
+from stencil._state.points import Codec, Unsaved
 from stencil._state.ties import Pathless
 from stencil.errors import BadInput, Refused
 from stencil.fields import TiledField
@@ -20,6 +20,8 @@ from stencil.fields import TiledField
 # Restart points are this far apart in the workers' time, or take this share of it.
 _PERIOD_S = 0.25
 _COST_SHARE = 0.02
+# Waits for disks and for background work may take this share of the driver's time.
+_WAIT_SHARE = 0.1
 
 
 class State(SimpleNamespace):
@@ -55,9 +57,10 @@ class _Pacer:
         is_checked = self._job._recorder is not None
         return is_checked or step >= self._next_step or time.monotonic() >= self._next_s
 
-    def on_point(self, step: int, began_s: float) -> None:
+    def on_point(self, step: int, began_s: float, waited_s: float) -> None:
         now_s = time.monotonic()
-        period_s = max(_PERIOD_S, (now_s - began_s) / _COST_SHARE)
+        worked_s = now_s - began_s - waited_s
+        period_s = max(_PERIOD_S, worked_s / _COST_SHARE, waited_s / _WAIT_SHARE)
         rate = max(self._job.committed - self._first, 0) / max(now_s - self._start_s, period_s)
         self._next_step, self._next_s = step + max(1, int(rate * period_s)), now_s + 4 * period_s
 
@@ -86,16 +89,18 @@ class _Loop:
             for grid in job._grids:
                 # This declares a topology on first use, which must not lie in skipped steps.
                 _ = grid._neighbours
-        self._files = PreparedFiles(native)
+        self.effects = Effects(native)
         try:
             point = self._codec.encode(0, self._around.table(), self._of_job())
-        except (Pathless, HeldElsewhere) as error:
+        except (Pathless, Unsaved) as error:
             point = self._codec.without_state(self._of_job())
             pathless = str(error) if isinstance(error, Pathless) else ""
         is_rerun = native.is_catching_up()
         newest = native.resume_loop(*point)
         try:
-            first = self._restore(self._codec.restore(*newest)) if newest else 0
+            saved = self._codec.restore(*newest) if newest else {}
+            if (first := self._restore(saved) if saved else 0) and count == first:
+                self._codec.restore_last_step(saved)
             if count is not None and count < first:
                 raise BadInput(
                     f"the loop has {count} steps, but its saved state is from step {first}"
@@ -120,13 +125,15 @@ class _Loop:
     def save(self, step: int) -> str | None:
         """Makes a restart point, or says why none can be made."""
         around, native = self._around, self._job._native
-        if obstacle := self._files.obstacle() or around.variables.obstacle():
+        if obstacle := around.variables.obstacle() or self.effects.settle():
             return obstacle
         if (obstacle := around.obstacle(table := around.table())) or not around.note_cached(table):
             return obstacle
+        if obstacle := self.effects.sync():
+            return obstacle
         try:
             native.restart_point(*self._codec.encode(step, table, self._of_job()))
-        except (Pathless, HeldElsewhere) as error:
+        except (Pathless, Unsaved) as error:
             if isinstance(error, Pathless):
                 self._refuse(str(error))
             return str(error)
@@ -151,8 +158,7 @@ class _Loop:
     def _of_job(self) -> dict[str, Any]:
         """What a point holds beside the state."""
         outputs = self._job._outputs
-        return {
-            "prepared": self._files.save(),
+        return self.effects.save() | {
             "outputs": {output._id: output._counts for output in outputs},
             "starts": [output._start for output in outputs if output._is_mean],
         }
@@ -161,7 +167,7 @@ class _Loop:
         job = self._job
         # What the launcher believes that the job holds dates from before the skipped steps.
         job._launcher = job._launcher.after_skipping()
-        self._files.restore(saved.get("prepared", {}))
+        self.effects.restore(saved)
         for output in job._outputs:
             output._restore(saved["outputs"], saved.get("starts", [output._start]))
         return int(saved["step"])
@@ -178,6 +184,6 @@ def _steps(job: JobCore, count: int | None, state: State, around: Surroundings) 
                 has_warned = True
                 consequence = "Until then, a driver that is run again must repeat these steps"
                 warnings.warn(f"{obstacle}. {consequence}", stacklevel=2)
-            pacer.on_point(step, began_s)
+            pacer.on_point(step, began_s, loop.effects.waited_s)
         yield step
         job.end_iteration()

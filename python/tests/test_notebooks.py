@@ -167,3 +167,12 @@ def test_a_failure_shows_in_the_cell_that_caused_it_and_a_mistake_harms_no_job(n
     notebook.run("job.launch(lambda u: {}['absent'], u)")
     assert "KeyError: 'absent'" in "".join(each.get("text", "") for each in notebook.outputs)
     assert "failed" in notebook.run("job")[0]["text/plain"]
+
+
+def test_an_interrupt_leaves_a_reference_job_usable(notebook: Notebook) -> None:
+    notebook.run("job.finish()" + SET_UP.replace("NAME", "reference=True"))
+    notebook.run("import os\ndef interrupt(u):\n    u += 1\n    os.killpg(0, 2)")
+    notebook.run("one = job.subset([0])")
+    notebook.start("job.launch(interrupt, stencil.write(u), over=one)\ntime.sleep(600)")
+    assert any(each.get("ename") == "KeyboardInterrupt" for each in notebook.wait())
+    assert notebook.evaluate("float(u.sum())") == 24

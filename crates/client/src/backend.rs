@@ -26,6 +26,19 @@ pub enum TilingBasis {
 /// ends with [`Error::Interrupted`].
 pub type Interrupt = Arc<dyn Fn() -> bool + Send + Sync>;
 
+/// One driver's hold on its job. It can be asked after the [`Job`](crate::Job) has gone.
+pub trait Tenure: Send + Sync {
+    /// Whether the driver has heard that another has taken the job over.
+    fn is_lost(&self) -> bool;
+
+    /// Asks a quorum of the controllers whether the job is still this driver's. It waits for a
+    /// leader as long as that takes, or until `interrupt` says otherwise.
+    fn confirm(&self, interrupt: Option<Interrupt>) -> Result<bool>;
+
+    /// Has `action` called on a background thread, as soon as the driver hears of its loss.
+    fn on_loss(&self, action: Box<dyn FnOnce() + Send>);
+}
+
 /// Runs what a [`Job`](crate::Job) issues: the reference run, a cluster, or a test's recorder.
 pub trait Backend: Send {
     /// Waits until another statement may be issued. Fails if the job has.
@@ -93,6 +106,11 @@ pub trait Backend: Send {
 
     /// The job's id and this driver's key, where there is a cluster.
     fn claim(&self) -> Option<&Claim> {
+        None
+    }
+
+    /// This driver's hold on the job, where there is a cluster.
+    fn tenure(&self) -> Option<Arc<dyn Tenure>> {
         None
     }
 

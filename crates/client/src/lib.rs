@@ -56,7 +56,7 @@ mod monitor;
 mod reference;
 mod session;
 
-pub use backend::{Backend, Interrupt, TilingBasis};
+pub use backend::{Backend, Interrupt, Tenure, TilingBasis};
 pub use cluster::{Cluster, Events, Key, Status, job_spec, report_refusal};
 pub use error::{Error, Exit, Misuse, Result};
 pub use handle::{FieldRef, KernelRef, Scope, SubsetRef, TopologyRef, Value, Variable};

@@ -65,6 +65,16 @@ impl Variables {
         code.filter(|it| it.len() <= BYTES_MAX).find_map(decode)
     }
 
+    /// Lets a node that has `own` use its own values of the secrets that are not `is_needed`.
+    pub fn release_secrets(&mut self, own: &Environment, is_needed: impl Fn(&[u8]) -> bool) {
+        let is_free = |name: &Vec<u8>, logged: &mut Vec<u8>| {
+            reveal(name, logged, None).is_none() && !is_needed(name)
+        };
+        let free = Vec::from_iter(self.values.extract_if(.., is_free));
+        self.values
+            .extend(free.iter().filter_map(|it| Some((it.0.clone(), own.get(&it.0)?.clone()))));
+    }
+
     /// The environment for another run of the driver, on a node that has `own`. The error is the name of
     /// a secret that the node lacks, or of which it has another value.
     pub fn restore(&self, own: &Environment) -> Result<Environment, String> {

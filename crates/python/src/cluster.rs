@@ -8,7 +8,7 @@ use std::process::Command;
 use pyo3::prelude::*;
 use stencil_cli::{Shape, TemporaryCluster};
 use stencil_client::protocol::client::JobSpec;
-use stencil_client::protocol::status::{JobState, Outcome};
+use stencil_client::protocol::status::JobState;
 use stencil_client::{self as client, Key, job_spec};
 use stencil_model::{Failure, Iteration};
 
@@ -63,18 +63,14 @@ impl Cluster {
         self.temporary.as_ref().map(|cluster| cluster.folder().into())
     }
 
-    /// Whether the job of this name has ended, and why if anything but its driver has failed it.
-    fn ending(&self, name: &str) -> PyResult<(bool, Option<String>)> {
+    /// Whether the job of this name has ended.
+    fn has_ended(&self, name: &str) -> PyResult<bool> {
         let jobs = blocking(|| match self.cluster.status_with_leader()? {
             status if status.leader.is_some() => Ok(status.jobs),
             _ => Err(client::Error::Unreachable("none of them leads".into())),
         })?;
         let newest = jobs.into_iter().filter(|it| it.name == name).max_by_key(|it| it.id);
-        Ok(match newest.map(|it| it.state) {
-            Some(JobState::Ended(Outcome::Failed(Failure::Driver(_)))) => (true, None),
-            Some(JobState::Ended(Outcome::Failed(why))) => (true, Some(why.to_string())),
-            state => (matches!(state, Some(JobState::Ended(_))), None),
-        })
+        Ok(newest.is_some_and(|it| matches!(it.state, JobState::Ended(_))))
     }
 
     fn id(&self) -> &str {
@@ -101,7 +97,9 @@ impl Cluster {
             seconds.map(|seconds| Some((seconds? * 1e3).round() as u64));
         spec.placement = placement.parse().map_err(pyo3::exceptions::PyValueError::new_err)?;
         let mut job = blocking(|| self.cluster.open(spec))?;
-        blocking(|| job.trust_earlier_release())?;
+        let is_set = |name| std::env::var_os(name).is_some_and(|it| !it.is_empty());
+        let is_same_script = is_set("STENCIL_SAME_SCRIPT") || is_set("STENCIL_SUBMISSION");
+        blocking(|| job.note_earlier_release(is_same_script))?;
         Ok(Job::new(&name, job))
     }
 

@@ -1,22 +1,29 @@
 //! The files that a driver's process uses, as the preloaded library or Python's own hooks show them.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ffi::OsString;
 use std::ops::{Deref, DerefMut};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
 use pyo3::prelude::*;
-use stencil_client::protocol::client::{ResultKind, Results};
+use stencil_client::protocol::client::{Refusal, ResultKind, Results};
 use stencil_client::{
-    self as client, EarlyUses, FileAccess, FileTools, FileWatch, Spared, TrailUse,
+    self as client, EarlyUses, FileAccess, FileTools, FileWatch, Interrupt, Spared, Tenure,
+    TrailUse,
 };
 use stencil_model::files::Version;
-use stencil_paths::{Access, Answer, Call, Observer, Versions, is_exempt, resolve, set_paused};
+use stencil_paths::{
+    Access, Answer, Call, Gate, Observer, Versions, is_exempt, resolve, set_paused,
+};
 
-use crate::convert::{BadInput, blocking};
+use crate::convert::{BadInput, blocking, on_signal};
+use crate::fence::Fence;
 
 /// So many of the paths that the process has changed last are remembered.
 const CHANGES_MAX: usize = 1024;
+/// So many are kept from one restart point to the next.
+const RECENT_MAX: usize = 1 << 16;
 
 static VERSIONS: LazyLock<Versions> = LazyLock::new(Versions::default);
 
@@ -35,6 +42,8 @@ pub const TOOLS: FileTools = FileTools {
 pub struct Files {
     shared: Shared,
     observer: OnceLock<Observer>,
+    /// Hears the programs that a process with no observer starts before it opens its job.
+    guard: OnceLock<Observer>,
 }
 
 #[derive(Clone, Default)]
@@ -44,6 +53,46 @@ impl Shared {
     fn lock(&self) -> Unobserved<MutexGuard<'_, Uses>> {
         Unobserved::new(self.0.lock().unwrap_or_else(PoisonError::into_inner))
     }
+
+    /// Returns the gate through which to make this use, if any, or else why a replaced driver may not.
+    fn pass_fences(
+        &self,
+        path: &Path,
+        is_change: bool,
+        interrupt: Option<Interrupt>,
+    ) -> client::Result<Result<Option<Gate>, String>> {
+        let (fences, mut gate) = (self.lock().fences.clone(), None);
+        for fence in fences {
+            if !is_change {
+                fence.before_use(path, interrupt.clone())?;
+                continue;
+            }
+            gate = gate.or(fence.before_change(path, interrupt.clone())?);
+            if fence.is_closed() {
+                let taken = Refusal::Replaced(fence.name.clone());
+                return Ok(Err(format!(
+                    "{taken}, so this one may not change `{}`",
+                    path.display()
+                )));
+            }
+        }
+        Ok(Ok(gate))
+    }
+
+    fn on_call(&self, call: &Call) -> Answer {
+        let passed = self.pass_fences(&call.path, call.access.is_change(), None);
+        let mut uses = self.lock();
+        match passed.unwrap_or_else(|error| Err(error.to_string())) {
+            Ok(gate) => match uses.on_call(call) {
+                Answer::Proceed => gate.map_or(Answer::Proceed, Answer::Through),
+                denial => denial,
+            },
+            Err(why) => {
+                uses.denied = Some(why);
+                Answer::Deny(libc::EACCES)
+            }
+        }
+    }
 }
 
 #[derive(Default)]
@@ -51,12 +100,17 @@ struct Uses {
     /// Protects the results of the job that the script has yet to open.
     before_job: Arc<FileWatch>,
     jobs: Vec<Weak<FileWatch>>,
+    fences: Vec<Arc<Fence>>,
+    /// Those that were lifted last. A call may still be on its way through one of their gates.
+    lifted: Vec<Arc<Fence>>,
     /// The results of a job that had finished before this run, until the script has finished it again.
     /// Nothing recorded what the earlier run wrote after that, so any other file may be a result too.
     finished: Option<Results>,
     has_opened_protected_job: bool,
     spared: Spared,
     changes: VecDeque<(String, Change)>,
+    /// The paths changed since they were last taken, each with whether it was only added to.
+    recent: BTreeMap<String, bool>,
     early: EarlyUses,
     /// The folders whose next listing is no use of the script's, such as that by an import.
     excused: BTreeSet<String>,
@@ -122,9 +176,15 @@ impl Uses {
     }
 
     fn note(&mut self, path: &str, access: FileAccess) {
+        if access == FileAccess::Replace {
+            self.fences.iter().for_each(|it| it.before_rewrite(path.as_ref()));
+        }
         self.early.note(path, TrailUse::Of(access));
         self.jobs.retain(|it| it.upgrade().inspect(|watch| watch.note(path, access)).is_some());
         if access >= FileAccess::Update {
+            if self.recent.len() < RECENT_MAX {
+                *self.recent.entry(path.into()).or_insert(true) &= access == FileAccess::Add;
+            }
             let earlier = self.changes.iter().rposition(|(it, _)| it == path);
             let (_, mut change) =
                 earlier.and_then(|at| self.changes.remove(at)).unwrap_or_default();
@@ -157,9 +217,16 @@ impl Uses {
                 self.denial(path, FileAccess::Read);
                 self.note_for_reruns(path, TrailUse::Of(FileAccess::Read));
             }
+            if access == FileAccess::Update {
+                self.fences.iter().for_each(|it| it.before_rewrite(&call.path));
+            }
             self.note(path, access);
             return Answer::Proceed;
         };
+        self.deny(why)
+    }
+
+    fn deny(&mut self, why: String) -> Answer {
         // Fortran opens any file to update it, and then tries again only to read.
         if self.denied.replace(why.clone()).is_none() {
             eprintln!("warning: {why}");
@@ -251,6 +318,24 @@ impl Files {
         }
     }
 
+    /// Fences the driver with this incarnation and number, and cuts its predecessors off from the
+    /// working directory and these `paths`.
+    pub fn add_fence(
+        &self,
+        name: String,
+        tenure: Arc<dyn Tenure>,
+        place: (u64, u64),
+        paths: Vec<String>,
+    ) -> PyResult<()> {
+        let fence = unobserved(|| Fence::new(name, tenure, place, self.is_observed()));
+        self.shared.lock().fences.push(fence.clone());
+        let here = std::env::current_dir().unwrap_or_default().join("any");
+        let mut paths = paths.into_iter().map(PathBuf::from).chain([here]);
+        blocking(|| {
+            unobserved(|| paths.try_for_each(|it| fence.before_use(&it, Some(on_signal()))))
+        })
+    }
+
     /// What the process has done since its last job ended, and the files that it has made.
     pub fn earlier_uses(&self) -> (EarlyUses, Vec<String>) {
         let uses = self.shared.lock();
@@ -269,9 +354,30 @@ impl Files {
     /// Has the preloaded library show every use, and says whether the process has that library.
     fn observe(&self) -> PyResult<bool> {
         let shared = self.shared.clone();
-        let start = || Observer::start(move |call: &Call| shared.lock().on_call(call));
+        let start = || Observer::start(move |call: &Call| shared.on_call(call));
         let observer = crate::convert::deaf_to_interrupt(start)?;
         Ok(observer.observe_process() && self.observer.set(observer).is_ok())
+    }
+
+    /// The variables with which a program is kept from destroying the results that are protected.
+    fn guard_programs(&self) -> PyResult<BTreeMap<OsString, OsString>> {
+        let shared = self.shared.clone();
+        let judge = move |call: &Call| {
+            let access = match call.access {
+                Access::MoveAway | Access::Remove => FileAccess::Remove,
+                Access::Replace => FileAccess::Replace,
+                _ => return Answer::Proceed,
+            };
+            let mut uses = shared.lock();
+            let denial = uses.denial(&call.path.to_string_lossy(), access);
+            denial.map_or(Answer::Proceed, |why| uses.deny(why))
+        };
+        let observer = crate::convert::deaf_to_interrupt(|| Observer::start(judge))?;
+        let address = format!("{}:", self.guard.get_or_init(|| observer).address());
+        let mut program = std::process::Command::new("");
+        stencil_paths::preload(&mut program)?;
+        let variables = program.env("STENCIL_PATHS", address).get_envs();
+        Ok(variables.filter_map(|(name, value)| Some((name.into(), value?.into()))).collect())
     }
 
     #[getter]
@@ -326,6 +432,30 @@ impl Files {
         Ok(self.shared.lock().denial(path, access))
     }
 
+    /// Call it before each use. Says why a driver that has been replaced may not make it.
+    fn pass_fences(&self, path: PathBuf, is_change: bool) -> PyResult<Option<String>> {
+        let pass = || self.shared.pass_fences(&path, is_change, Some(on_signal()));
+        Ok(blocking(|| unobserved(pass))?.err())
+    }
+
+    /// Whether this process may have been replaced as the driver of the job `name`.
+    fn may_be_replaced(&self, name: &str) -> bool {
+        self.shared.lock().fences.iter().any(|it| it.name == name && it.may_be_closed())
+    }
+
+    /// Lets the process change files, whoever has the job `name`.
+    fn lift_fence(&self, name: &str) {
+        let mut uses = self.shared.lock();
+        uses.lifted = uses.fences.extract_if(.., |it| it.name == name).collect();
+    }
+
+    /// Call it as the process ends. It removes the gates of a driver that has not been replaced.
+    fn remove_gates(&self) {
+        let mut uses = self.shared.lock();
+        uses.fences.retain(|it| it.may_be_closed());
+        uses.lifted.clear();
+    }
+
     /// Notes a use that is about to be made, and that the library will not show.
     fn note(&self, path: &str, access: &str) -> PyResult<()> {
         self::access(access).map(|access| self.shared.lock().note(path, access))
@@ -370,7 +500,15 @@ impl Files {
         self.shared.lock().changes.iter().map(|(path, it)| (path.clone(), it.is_lost)).collect()
     }
 
-    /// Whether the process has made or replaced one of those.
+    /// The paths changed since the last call, each with whether it has only been added to; and
+    /// whether those are all.
+    fn take_recent_changes(&self) -> (BTreeMap<String, bool>, bool) {
+        let recent = std::mem::take(&mut self.shared.lock().recent);
+        let is_whole = recent.len() < RECENT_MAX;
+        (recent, is_whole)
+    }
+
+    /// Whether the process has made or replaced one of its `changes`.
     fn has_made(&self, path: &str) -> bool {
         self.shared.lock().has_made(path)
     }

@@ -702,6 +702,15 @@ impl Job {
         Ok(())
     }
 
+    /// Cuts earlier drivers off from the job's files, and lets later ones cut off this one.
+    fn fence_files(&self, files: &files::Files, name: String) -> PyResult<()> {
+        let (tenure, place, results) = self.call(|job| {
+            let place = (job.incarnation().unwrap_or_default().0, job.driver_number()?.number);
+            Ok((job.tenure(), place, job.known_paths()))
+        })?;
+        tenure.map_or(Ok(()), |tenure| files.add_fence(name, tenure, place, results))
+    }
+
     fn note_restorable(&self, path: String) -> PyResult<()> {
         self.call(|job| job.note_restorable(path))
     }
@@ -722,6 +731,27 @@ impl Job {
     fn note_output(&self, folder: String) -> PyResult<()> {
         self.driver()?.job.note_output(folder);
         Ok(())
+    }
+
+    /// The name and the library of each native kernel that the job has.
+    fn libraries(&self) -> PyResult<Vec<(String, Vec<u8>)>> {
+        let driver = self.driver()?;
+        let schema = driver.job.structure().schema();
+        let native =
+            schema.kernels.iter().filter(|it| matches!(it.source, KernelSource::Native(_)));
+        let named = BTreeSet::from_iter(native.filter_map(|it| Some((&it.name, it.code()?))));
+        Ok(named
+            .into_iter()
+            .map(|(name, hash)| (name.clone(), schema.code[hash].to_vec()))
+            .collect())
+    }
+
+    fn missing_results(&self) -> PyResult<Vec<String>> {
+        self.call(client::Job::missing_results)
+    }
+
+    fn is_read_by_tasks(&self, path: &str) -> PyResult<bool> {
+        Ok(self.driver()?.job.is_read_by_tasks(path))
     }
 
     fn is_changed_by_tasks(&self, path: &str) -> PyResult<bool> {

@@ -212,6 +212,21 @@ def map_arena(path: str) -> list[mmap.mmap]:
     return memory
 
 
+def _handle_interrupts(printer: Labelled) -> None:
+    """Jupyter interrupts a reference run's host together with its driver, and the job must go on.
+    So there only a second interrupt ends a task, which may be one that never returns."""
+    interrupted: list[object] = []
+
+    def end_at_the_second(*_: object) -> None:
+        if interrupted == [printer.place]:
+            signal.signal(signal.SIGINT, signal.SIG_DFL)
+            signal.raise_signal(signal.SIGINT)
+        interrupted[:] = [printer.place]
+
+    is_in_notebook = "JPY_PARENT_PID" in os.environ
+    signal.signal(signal.SIGINT, end_at_the_second if is_in_notebook else signal.SIG_DFL)
+
+
 def main(serve: Callable[[_native.Host, Labelled], None] = serve) -> None:
     version, mailbox, arena, *observer = sys.argv[1:]
     if int(version) != _native.WIRE_VERSION:
@@ -220,12 +235,12 @@ def main(serve: Callable[[_native.Host, Labelled], None] = serve) -> None:
     if not _native.Host.report_paths_to(*observer):
         sys.exit(f"{sys.executable} ignores LD_PRELOAD, so the files of kernels cannot be noted")
     noting.hide_imports()
-    signal.signal(signal.SIGINT, signal.SIG_DFL)
     faulthandler.enable(2)
     host = _native.Host(mailbox, map_arena(arena))
     host.follow_worker(open_files.close)
     sys.stdin = io.StringIO()
     sys.stdout = sys.stderr = printer = Labelled()
+    _handle_interrupts(printer)
     sender = Sender(lambda: printer.place)
     sender.addFilter(lambda _: not printer.is_muted)
     logging.root.addHandler(sender)

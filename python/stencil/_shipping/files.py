@@ -5,10 +5,15 @@ plain `python` only Python's own are heard, so jobs are also told if the script 
 The client decides when to wait (`crates/client/src/job/files`).
 """
 
+import ast
+import atexit
 import os
+import re
 import sys
 import threading
 import time
+import weakref
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache, lru_cache
@@ -20,7 +25,8 @@ from typing import Any
 from stencil import _native
 from stencil._capture.origin import PACKAGE_FOLDER, is_listed, is_users_file
 from stencil._libraries.linking import dependencies
-from stencil._shipping import file_events
+from stencil._lints import syntax
+from stencil._shipping import file_contents, file_events, left_behind, unended
 from stencil.errors import Error, Refused
 
 _PROGRAMS = {"subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"}
@@ -31,7 +37,7 @@ _LISTED_MAX = 1000
 
 
 class Denied(Refused, PermissionError):
-    """A rerun may not destroy its job's results. A script that ignores this can go on."""
+    """A driver may not destroy its job's results. A script that ignores this can go on."""
 
 
 class _Thread(threading.local):
@@ -45,9 +51,48 @@ _is_users_file = lru_cache(4096)(is_users_file)
 _jobs: dict[_native.Job, int] = {}
 """The open jobs, each with the thread that drives it."""
 _outputs: dict[_native.Job, tuple[tuple[Path, Callable[[str], bool] | None], ...]] = {}
-_has_unheard_code = False
+_has_unheard_code = _has_started_program = False
+_protected: str | None = None
+"""The job that this command's last run left unended, until the script opens one."""
+_guard: dict[str, str] = {}
+"""The variables that keep programs from its results meanwhile."""
 _children_before: set[str] | None = None
 """The process's children before it started a program unobserved, until the next launch."""
+_programs: list[Any] = []
+_denials: deque[str] = deque(maxlen=1)
+_unwinding: dict[str, BaseException] = {}
+"""By name, the error with which the script has left each job that another driver has taken."""
+opened_by_python: set[str] = set()
+"""The paths that `os.open` has opened for writing. Such a descriptor has no buffer of its own."""
+made_if_missing: set[str] = set()
+"""The datasets that the script has made under a test of whether they exist."""
+
+
+class Recent:
+    """Collects the paths that the process changes from now on."""
+
+    def __init__(self) -> None:
+        self._changes: dict[str, bool] = {}
+        self.has_gaps = False
+        """Whether some are known to be missing."""
+        self.take()
+        _collectors.add(self)
+
+    def take(self) -> dict[str, bool]:
+        """Those since the last call, each with whether it has only been added to."""
+        changes, is_whole = _files.take_recent_changes()
+        for each in _collectors:
+            each.has_gaps |= not is_whole
+            each._changes |= {at: it and each._changes.get(at, True) for at, it in changes.items()}
+        taken, self._changes = self._changes, {}
+        return taken
+
+    def is_incomplete(self) -> bool:
+        """Whether the script may have changed others too."""
+        return self.has_gaps or (_has_unheard_code and not _files.is_observed)
+
+
+_collectors: weakref.WeakSet[Recent] = weakref.WeakSet()
 
 
 @cache
@@ -60,26 +105,113 @@ def listen() -> None:
     sys.addaudithook(_hear)
 
 
+def listen_to_script() -> None:
+    """Call it as a script begins that lacks the preloaded library."""
+    if _protect_unended_job():
+        with suppress(OSError):
+            _guard.update(_files.guard_programs())
+        for variable in _guard.items():
+            # Programs inherit it, but the script's own view of its variables stays as it is.
+            os.putenv(*variable)
+    listen()
+
+
+def _protect_unended_job() -> bool:
+    global _protected
+    if (found := unended.find()) and not os.environ.get("STENCIL_REFERENCE"):
+        with suppress(Error):
+            _files.protect(*found, False)
+            _protected = found[1]
+    return _protected is not None
+
+
 def observe() -> None:
     """Call it before a script that has the preloaded library. That may be a rerun."""
     name, cluster = os.environ.get("STENCIL_JOB"), os.environ.get("STENCIL_CLUSTER")
     is_repeated = bool(os.environ.pop("STENCIL_FINISHED", None))
     if name and cluster and not os.environ.get("STENCIL_REFERENCE"):
         _files.protect(cluster, name, is_repeated)
+    else:
+        _protect_unended_job()
     _files.observe()
     listen()
 
 
 def follow(job: _native.Job, name: str, trail: Path | None) -> None:
     """Call it as soon as a job has been opened, with its trail's folder if it can be rerun."""
+    global _protected
     listen()
-    since_ms = None if _files.is_observed else int(1000 * _process_began())
-    was_protected = name == os.environ.get("STENCIL_JOB")
+    while _guard:
+        variable = _guard.popitem()[0]
+        os.putenv(variable, os.environ[variable]) if variable in os.environ else os.unsetenv(
+            variable
+        )
+    if not _jobs:
+        left_behind.clear()
+    since_ms = None if _files.is_observed else int(1000 * process_began())
+    was_protected, _protected = bool(_protected) or name == os.environ.get("STENCIL_JOB"), None
     job.watch_files(_files, was_protected, [*changes().items()], since_ms, trail)
+    if since_ms and (_has_started_program or _has_unheard_code) and job.is_catching_up():
+        with unobserved():
+            _refuse_if_cleared(job, since_ms)
+    job.fence_files(_files, name)
     _jobs[job] = threading.get_ident()
     file_events.wrap_silent_functions()
     if _has_unheard_code:
         _files.note_unheard_code()
+
+
+def _refuse_if_cleared(job: _native.Job, since_ms: int) -> None:
+    """A result may also have been removed by the user, so its folder must have changed just now."""
+    explained = {os.path.dirname(path) for path, _ in _files.changes()}
+    for path in job.missing_results():
+        folder = next(filter(Path.exists, Path(path).parents))
+        if str(folder) not in explained and 1000 * folder.stat().st_ctime > since_ms:
+            job.refuse(
+                f"the script has removed `{path}`, which holds results of this job that a rerun "
+                "does not write again. Clear results before the first run, and not in the script. "
+                "Restore the file if you can, and run the mended script again"
+            )
+
+
+def lift_fence(name: str) -> None:
+    """Call it before the process opens the job `name`, which it may have had before."""
+    _unwinding.pop(name, None)
+    _files.lift_fence(name)
+
+
+def on_leaving(name: str, error: BaseException | None) -> None:
+    """Lifts the job's fence, unless what the script does next could harm a successor's files."""
+    if _files.may_be_replaced(name):
+        if isinstance(error, OSError) and not isinstance(error, Error):
+            error.add_note(f"It seems that another driver has taken over the job `{name}`")
+        # A notebook goes on to other work once it has handled the error.
+        _unwinding.update({name: error} if error and not _files.is_observed else {})
+    elif not ("STENCIL_SUBMISSION" in os.environ and name == os.environ.get("STENCIL_JOB")):
+        lift_fence(name)
+
+
+def _pass_fences(path: str, is_change: bool) -> None:
+    if _unwinding:
+        _lift_fences_of_handled_errors()
+    if why := _files.pass_fences(path, is_change):
+        raise Denied(why)
+
+
+def _lift_fences_of_handled_errors() -> None:
+    error = sys.exception()
+    raised = [error] if error else []
+    while raised and (error := raised[-1].__context__) and error not in raised:
+        raised.append(error)
+    if not threading.main_thread().is_alive():
+        raised.append(getattr(sys, "last_value", BaseException()))
+    for name in [name for name, it in _unwinding.items() if it not in raised]:
+        lift_fence(name)
+
+
+@atexit.register
+def _remove_gates() -> None:
+    _files.remove_gates()
 
 
 def close(job: _native.Job) -> None:
@@ -93,8 +225,14 @@ def close(job: _native.Job) -> None:
 
 def explain(error: BaseException) -> None:
     """Tells of a denied call, which may be why a program or a library has failed."""
-    if not isinstance(error, Error) and (why := _files.last_denial()):
+    if not isinstance(error, Error) and (why := next(iter(_denials), _files.last_denial())):
         error.add_note(f"Before this error, a call was denied: {why}")
+
+
+def is_refusal(job: _native.Job, error: BaseException) -> bool:
+    """Whether `error` may follow from a denied call of a rerun, and so is no fault of its job."""
+    was_denied = bool(_denials or _files.last_denial())
+    return isinstance(error, left_behind.Lacking) or (was_denied and job.is_catching_up())
 
 
 def review_programs() -> None:
@@ -123,6 +261,17 @@ def is_in_output(path: str) -> bool:
     )
 
 
+def is_scripts_file(path: str) -> bool:
+    """Whether it belongs neither to installed software nor to Stencil."""
+    return bool(_files.resolve(path, False)) and not is_in_output(path)
+
+
+def programs() -> list[Any]:
+    """The `Popen` of each program that the script has started, and that still runs."""
+    _programs[:] = (it for it in _programs if it.pid is None or it.poll() is None)
+    return [it for it in _programs if it.pid]
+
+
 def note_change(path: str, access: file_events.Access) -> None:
     """Notes a change to one of the script's `changes` that nothing has announced."""
     _files.note(path, access)
@@ -141,7 +290,7 @@ def changes(are_unheard_lost: bool = False) -> dict[str, bool]:
     unheard = []
     if not _files.is_observed:
         with unobserved(), suppress(OSError), os.scandir(os.getcwd()) as entries:
-            began, streams = _process_began(), {os.fstat(it).st_ino for it in (1, 2)}
+            began, streams = process_began(), {os.fstat(it).st_ino for it in (1, 2)}
             found = ((it.path, it.stat()) for it in islice(entries, _LISTED_MAX) if it.is_file())
             unheard = [at for at, it in found if it.st_ctime >= began and it.st_ino not in streams]
     return dict.fromkeys(unheard, are_unheard_lost) | dict(_files.changes())
@@ -168,7 +317,7 @@ def _children() -> set[str]:
     return found
 
 
-def _process_began() -> float:
+def process_began() -> float:
     """Rounded up, so that what was written just before is not taken for the script's work."""
     with open("/proc/self/stat", "rb") as status:
         ticks = int(status.read().rpartition(b")")[2].split()[19]) + 1
@@ -182,7 +331,7 @@ def _begin_afresh() -> None:
 
 
 def _hear(event: str, details: tuple[Any, ...]) -> None:
-    global _children_before
+    global _children_before, _has_started_program
     if event not in _HEARD or _thread.is_paused:
         return
     with unobserved():
@@ -201,18 +350,47 @@ def _hear(event: str, details: tuple[Any, ...]) -> None:
         elif event not in _PROGRAMS:
             for path, access in file_events.uses(event, details):
                 _on_use(path, access, event, caller)
+            if event == "open" and details[1] is None and details[2] & os.O_ACCMODE:
+                _note_bare_descriptor(_thread.last_path)
             if _thread.last_path and file_events.is_creation(event, details):
                 _files.note_for_reruns(_thread.last_path, "creation")
         elif _is_scripts(caller):
+            _has_started_program = True
+            if not (_files.is_observed or _is_own_command(event, details)):
+                _pass_fences(os.path.abspath("any file"), is_change=True)
+            if event == "subprocess.Popen" and caller and "self" in caller.f_locals:
+                _programs[:] = *programs(), caller.f_locals["self"]
+            for each in _collectors:
+                each.has_gaps |= not _files.is_observed
             if _children_before is None and not _files.is_observed:
                 _children_before = _children()
             for job in _driven_here():
                 job.before_program(_files.is_observed or _is_own_command(event, details))
 
 
+def _note_bare_descriptor(path: str | None) -> None:
+    if len(opened_by_python) >= _LISTED_MAX:
+        opened_by_python.intersection_update(file_contents.open_paths())
+    opened_by_python.update([path] if path else [])
+
+
+def _is_under_test_of_existence(frame: FrameType | None) -> bool:
+    while frame:
+        for node in (_is_users_file(frame.f_code.co_filename) and syntax.statements(frame)) or ():
+            own = getattr(node, "items", []) if hasattr(node, "body") else [node]
+            choices = [it for part in own for it in ast.walk(part) if isinstance(it, ast.IfExp)]
+            tests = [it.test for it in (node, *choices) if isinstance(it, ast.If | ast.IfExp)]
+            if any(re.search(r"(exists|is_?file)\(", ast.unparse(it)) for it in tests):
+                return True
+        frame = frame.f_back
+    return False
+
+
 def _on_use(given: str, access: file_events.Access, event: str, by: FrameType | None) -> None:
     _thread.last_path = None
     if not _jobs and access in ("look", "list"):
+        if left_behind.has_any() and _is_scripts(by) and (path := _files.resolve(given, True)):
+            left_behind.before_use(path, access)
         return
     if not _is_scripts(by):
         if access == "list" and _files.is_observed and (path := _files.resolve(given, True)):
@@ -220,10 +398,17 @@ def _on_use(given: str, access: file_events.Access, event: str, by: FrameType | 
         return
     if not (path := _files.resolve(given, event not in ("os.rename", "os.remove"))):
         return
+    # An observer sees whether a library really opens the file for updating.
+    is_change = access not in ("look", "list", "read", *["update"] * _files.is_observed)
+    _pass_fences(path, is_change)
+    left_behind.before_use(path, access)
     if access not in ("list", "remove") and os.path.isdir(path) and not os.path.islink(path):
         return
     if access != "update" and (why := _files.denial(path, access)):
+        _denials.append(why)
         raise Denied(why)
+    if access == "update" and not os.path.exists(path) and _is_under_test_of_existence(by):
+        made_if_missing.add(path)
     for job in _driven_here():
         job.before_file_use(path, access)
     _thread.last_path = path

@@ -8,28 +8,24 @@ what the new driver's own set-up has just written.
 
 import hashlib
 import os
-import shutil
 import stat
-import sys
 from contextlib import suppress
 from pathlib import Path
-from secrets import token_hex
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from stencil import _native
-from stencil._shipping import files
+from stencil._shipping import file_contents, files
+from stencil._shipping.file_contents import SAVED_BYTES_MAX, Contents
+from stencil._shipping.file_contents import size as _size
 
 _HEAD_BYTES_MAX = 16 << 20
 """A file that the set-up has given more than this is no log."""
-_SAVED_BYTES_MAX = 128 << 10
 
 Mark = tuple[int, bytes | None]
 """A file's length as the loop began, and its digest unless it is huge."""
-Contents = bytes | str | Literal[False]
-"""Those of a file, the target of a link, or False if there is neither."""
-Saved = dict[str, int | tuple[Mark, Contents | None]]
-"""By path: a log's length, or what the set-up and the loop left. Earlier releases saved None for
-a large file."""
+Saved = dict[str, int | tuple[Mark, Contents | None] | None]
+"""By path: a log's length, what the set-up and the loop left, or None for a lasting dataset.
+Earlier releases saved no contents for a large file."""
 
 
 class _Status(NamedTuple):
@@ -45,40 +41,12 @@ def _status(path: str) -> _Status | None:
     return None
 
 
-def _size(path: str) -> int:
-    return found.size if (found := _status(path)) else 0
-
-
 def _head(path: str, size: int) -> bytes | None:
     if os.path.islink(path):
         return os.readlink(os.fsencode(path))
     with suppress(OSError), open(path, "rb") as file:
         return hashlib.sha256(file.read(size)).digest() if size <= _HEAD_BYTES_MAX else None
     return None
-
-
-def _contents(path: str) -> Contents:
-    if os.path.islink(path):
-        return os.readlink(path)
-    return os.path.isfile(path) and Path(path).read_bytes()
-
-
-def _open_files() -> set[str]:
-    return {os.path.realpath(it) for it in Path("/proc/self/fd").iterdir()}
-
-
-def _put(path: Path, contents: Contents) -> None:
-    """Replaces the name in one step, and never writes through a link to another file."""
-    if contents is False:
-        return path.unlink(missing_ok=True)
-    draft = path.with_name(f".stencil-draft-{token_hex(4)}")
-    if isinstance(contents, str):
-        draft.symlink_to(contents)
-    else:
-        mode = stat.S_IMODE(path.stat().st_mode) if path.exists() else 0o666
-        with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
-            file.write(contents)
-    draft.replace(path)
 
 
 class PreparedFiles:
@@ -93,24 +61,37 @@ class PreparedFiles:
         self._made = {*filter(files.has_made, self._changes)}
         self._replaced: set[str] = set()
         self._logs: set[str] = set()
+        self._lasting: set[str] = set()
+        """The datasets that no point can hold, and that a new driver finds and does not make."""
 
     @files.unobserved()
     def obstacle(self) -> str | None:
         """Why a driver that skipped the steps so far would find other files than this one."""
         for path, first in self._first.items():
             now = _status(path)
-            if files.is_in_output(path) or self._job.is_changed_by_tasks(path):
+            if (
+                path in self._lasting
+                or files.is_in_output(path)
+                or self._job.is_changed_by_tasks(path)
+            ):
                 self._replaced.discard(path)
             elif not now or path in self._replaced or self._is_replaced(path, now):
-                if path in self._made or self._changes[path]:
+                if self._is_reset(path):
                     self._replaced.add(path)
+            elif now.size > first.size and self._job.is_read_by_tasks(path):
+                # The job has heard of each change to an input where it was made.
+                (self._replaced if self._is_reset(path) else self._logs).add(path)
             elif now.size > first.size and path not in self._logs:
                 # The script may keep it open, so that nothing else tells the job of it.
                 files.note_change(path, "add")
                 self._logs.add(path)
-        if sum(map(_size, self._replaced)) > _SAVED_BYTES_MAX:
+        for path in self._replaced & files.made_if_missing:
+            if _size(path) > SAVED_BYTES_MAX or path in file_contents.open_paths():
+                self._lasting.add(path)
+        self._replaced -= self._lasting
+        if sum(map(_size, self._replaced)) > SAVED_BYTES_MAX:
             path, why = max(self._replaced, key=_size), "is too large for a restart point"
-        elif self._replaced and (kept_open := self._replaced & _open_files()):
+        elif self._replaced and (kept_open := self._replaced & file_contents.open_paths()):
             path, why = min(kept_open), "no restart point can hold while it is open"
         else:
             return None
@@ -119,9 +100,12 @@ class PreparedFiles:
             f"{why}; give each version of it a name of its own"
         )
 
+    def _is_reset(self, path: str) -> bool:
+        return path in self._first and (path in self._made or self._changes[path])
+
     def _is_replaced(self, path: str, now: _Status) -> bool:
         first, (_, head) = self._first[path], self._marks[path]
-        if now == first and first.size > _SAVED_BYTES_MAX:
+        if now == first and first.size > SAVED_BYTES_MAX:
             return False
         if head is None:
             return self._changes[path] or now.size <= first.size
@@ -131,17 +115,19 @@ class PreparedFiles:
     def save(self) -> Saved:
         """What a restart point must hold. Call it when there is no `obstacle`."""
         saved: Saved = {path: _size(path) for path in self._logs}
+        saved |= {path: None for path in self._lasting}
         for path in self._replaced:
-            saved[path] = self._marks[path], _contents(path)
+            saved[path] = self._marks[path], file_contents.read(path)
             self._job.note_restorable(path)
         return {path.removeprefix(self._folder): saved[path] for path in sorted(saved)}
 
     @files.unobserved()
-    def restore(self, saved: Saved) -> None:
+    def restore(self, saved: Saved, folder: str) -> None:
         """Puts back what the skipped steps wrote, or refuses a driver that has destroyed it."""
-        for name, held in saved.items():
-            path = os.path.join(self._folder, name)
-            if isinstance(held, int) and (_size(path) >= held or not self._changes.get(path)):
+        for path, held in [(at, it) for k, it in saved.items() for at in self._find(k, it, folder)]:
+            if held is None:
+                self._require_lasting(path)
+            elif isinstance(held, int) and (_size(path) >= held or not self._changes.get(path)):
                 self._logs.add(path)
             elif not isinstance(held, int) and held[1] is not None:
                 self._put_back(path, held[0], held[1])
@@ -153,13 +139,30 @@ class PreparedFiles:
                     "mended script again"
                 )
 
+    def _find(self, name: str, held: int | tuple[Mark, object] | None, folder: str) -> list[str]:
+        """Where this driver has a file that an earlier one saved while it worked in `folder`."""
+        paths = file_contents.meanings(name, folder)
+        if not isinstance(held, tuple) or any(map(self._is_reset, paths)):
+            return paths
+        # The script may have been given another folder for its files.
+        alike = (path for path, mark in self._marks.items() if mark == held[0])
+        return [it for it in alike if os.path.basename(it) == os.path.basename(name)]
+
+    def _require_lasting(self, path: str) -> None:
+        if path in self._made or path in files.made_if_missing:
+            self._job.refuse(
+                f"the script has made `{path}` anew, and skips the steps that wrote it. Put the "
+                "earlier run's file there, and run the script again"
+            )
+        self._lasting.update(filter(os.path.exists, [path]))
+
     def _put_back(self, path: str, first: Mark, contents: Contents) -> None:
         """Leaves alone any file that this driver's set-up has not reset."""
-        if path not in self._first or not (path in self._made or self._changes[path]):
+        if not self._is_reset(path):
             return
         self._replaced.add(path)
         is_as_first = self._marks[path] == first
-        if _contents(path) != contents:
+        if file_contents.read(path) != contents:
             if not (is_as_first or path in self._made):
                 self._job.refuse(
                     f"`{path}` changed in the steps that this driver skips, and again since it "
@@ -167,8 +170,6 @@ class PreparedFiles:
                     "Continue the job with `stencil run`"
                 )
             if not (is_as_first and path in self._made):
-                kept = Path(path).with_name(f".stencil-replaced-{token_hex(4)}")
-                shutil.copy2(path, kept, follow_symlinks=False)
-                print(f"`{path}` is put back as it was saved; `{kept}` is a copy", file=sys.stderr)
-            _put(Path(path), contents)
+                file_contents.keep_copy(path)
+            file_contents.put(Path(path), contents)
         files.note_change(path, "replace")

@@ -12,14 +12,13 @@ from contextlib import suppress
 from pathlib import Path
 
 from stencil import _native
-from stencil._shipping import files
+from stencil._shipping import files, unended
 from stencil.errors import Refused
 
 
 class Trail:
-    """Whoever runs a script again expects it to continue its job. If that has failed meanwhile, a
-    new one would begin with the files that the old one changed. So a script begins a new job only
-    once some run of it has been told of that failure."""
+    """The controllers tell a script that is run again if its job has failed meanwhile. But they
+    forget a job in time, and a new one would begin with the files that the old one changed."""
 
     def __init__(self, folder: str | os.PathLike[str], name: str) -> None:
         key = hashlib.sha256(os.fsencode(name)).hexdigest()
@@ -29,18 +28,14 @@ class Trail:
 
     @files.unobserved()
     def open(self, cluster: _native.Cluster, opener: Callable[[bool], _native.Job]) -> _native.Job:
-        """`opener` is told whether it may only continue a job. The leader judges that as it logs
-        the request, since the job can fail at any moment before."""
+        """`opener` is told whether it may only continue a job."""
         if os.path.exists(self._unended):
             try:
                 return opener(True)
             except Refused:
-                has_ended, failure = cluster.ending(self._name)
-                if not has_ended:
+                if not cluster.has_ended(self._name):
                     raise
             self.note_end()
-            if failure:
-                raise self._refusal(f"which has failed since: {failure.rstrip('.')}")
         return opener(False)
 
     @files.unobserved()
@@ -52,17 +47,19 @@ class Trail:
         if last != str(incarnation):
             is_new = not (job.is_catching_up() or job.exported_place())
             if last and is_new and self.folder.exists():
-                raise self._refusal("which had changed files, and which the cluster has forgotten")
+                raise self._refusal()
             with suppress(OSError):
                 self.folder.parent.mkdir(exist_ok=True)
                 self._unended.write_text(str(incarnation))
         self._erase_marks(but_of=incarnation)
+        unended.note_opened(self.folder.parents[1], self._name)
 
-    def _refusal(self, fate: str) -> Refused:
+    def _refusal(self) -> Refused:
         return Refused(
-            f"the script's last run did not see the end of the job `{self._name}`, {fate}. Another "
-            "run will begin a new job, with the files as they are now. So first put back any input "
-            "that the job has changed, or give each version of a file a name of its own"
+            f"the script's last run did not see the end of the job `{self._name}`, which had "
+            "changed files, and which the cluster has forgotten. Another run will begin a new job, "
+            "with the files as they are now. So first put back any input that the job has changed, "
+            "or give each version of a file a name of its own"
         )
 
     @files.unobserved()
@@ -71,6 +68,7 @@ class Trail:
         with suppress(OSError):
             self._unended.unlink()
         shutil.rmtree(self.folder, ignore_errors=True)
+        unended.note_end(self._name)
 
     def note_finish(self) -> None:
         """A submitted script is run again if it is killed after its job, so it keeps its marks."""

@@ -25,7 +25,13 @@ from stencil._capture.origin import is_listed
 from stencil._capture.table import Row, Table, differences, show
 from stencil._driver.core import JobCore
 from stencil._shipping.packages.survey import changed_builtins
-from stencil._state.describing import Describer, is_scratch, is_users_code
+from stencil._state.describing import (
+    Describer,
+    is_ours,
+    is_scratch,
+    is_users_code,
+    scripts_attributes,
+)
 from stencil._state.variables import Variables
 from stencil.fields import Field
 from stencil.values import Value
@@ -85,6 +91,10 @@ class Surroundings:
     def remember(self, job: JobCore) -> None:
         """Notes how everything is as the first step begins."""
         self._job, table = job, self.table()
+        ours = (it for it in table.things if is_ours(it) and namespace(it))
+        self._ours = {show(table.path(table.numbers[id(it)])): it for it in ours}
+        unnamed = {"job": job} | job._fields
+        self._ours |= {name: it for name, it in unnamed.items() if id(it) not in table.numbers}
         self._before, self._process_before = table.rows, self._process()
         self._scratch_before = {key: self._rows(it) for key, it in self._scratch(table)}
 
@@ -164,6 +174,8 @@ class Surroundings:
         roots["the environment"] = sorted(os.environ.items())
         roots["the set of the job's fields"] = len(self._job._fields)
         roots["a library's set-up"] = self._job._launcher.setup_count
+        for path, owner in self._ours.items():
+            roots |= {f"`{path}.{name}`": it for name, it in scripts_attributes(owner).items()}
         for name, function in self._unsteady.items():
             roots[f"what `{name}` has cached"] = function.cache_info().misses
         return Table(roots, self.describer.compared).rows

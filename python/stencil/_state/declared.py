@@ -21,7 +21,7 @@ from stencil._state import trial
 from stencil._state.describing import is_ours, package_of
 from stencil.errors import BadInput
 from stencil.fields import Field
-from stencil.values import Value, Variable
+from stencil.values import Value, Variable, Vector
 
 _GENERATORS = (random.Random, np.random.Generator, np.random.RandomState)
 _CONTAINERS = (list, dict, set, deque, bytearray)
@@ -147,7 +147,7 @@ def _objects(variables: dict[str, Any]) -> Iterator[tuple[str, Any]]:
             continue
         seen.add(id(item))
         yield path, item
-        if isinstance(item, dict | list | tuple | deque):
+        if isinstance(item, dict | list | tuple | deque | Vector):
             items = item.items() if isinstance(item, dict) else zip(itertools.count(), item)
             queue += ((f"{path}[{k!r}]", it) for k, it in items if isinstance(k, int | str | tuple))
         if _is_plain_object(item) or _has_attributes_too(item):

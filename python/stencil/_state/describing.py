@@ -44,6 +44,23 @@ def is_ours(thing: Any) -> bool:
     return package_of(thing) == "stencil" and type(thing).__name__ not in _HOLD_DATA
 
 
+def scripts_attributes(thing: Any) -> dict[str, Any]:
+    """What a script keeps on a part of the job: a field's `attrs`, and attributes of its own."""
+    kind: Any = type(thing)
+    own = _names_used_by(kind) - {"attrs"}
+    return {name: it for name, it in namespace(thing).items() if name[0] != "_" and name not in own}
+
+
+@functools.cache
+def _names_used_by(kind: Any) -> set[str]:
+    members = [it for base in kind.__mro__ for it in vars(base).items()]
+    codes = (it.__code__ for _, it in members if isinstance(it, types.FunctionType))
+    declared = (vars(base).get("__dataclass_fields__", ()) for base in kind.__mro__)
+    return {name for name, _ in members}.union(
+        *declared, *(it.co_names for it in codes if it.co_name == "__init__")
+    )
+
+
 def is_users_code(thing: Any) -> bool:
     """Whether it is a function, a class or a module of the user's."""
     if isinstance(thing, types.FunctionType):

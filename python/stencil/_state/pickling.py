@@ -100,6 +100,9 @@ class Pickler(pickle.Pickler):
             return "declared", self._paths[id(thing)], type(thing).__name__
         if id(thing) in self._parts:
             return "attribute", *self._parts[id(thing)]
+        if isinstance(thing, Variable) and (row := self._row(thing)):
+            self.tied.add(row)
+            return "tie", row
         if isinstance(thing, Variable):
             self.handles["variable", id(thing)] = thing
             return "variable", id(thing), thing._peek()

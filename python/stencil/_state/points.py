@@ -11,6 +11,7 @@ import numpy as np
 from stencil._capture.table import Table, show
 from stencil._driver.core import JobCore
 from stencil._libraries import levels
+from stencil._lints import frames
 from stencil._shipping import kept_hashes
 from stencil._state import (
     edits,
@@ -29,7 +30,7 @@ from stencil._state.declared import Declared
 from stencil._state.describing import Describer, is_ours, is_scratch, may_change
 from stencil._state.pickling import PROTOCOL, Pickler, Unpickler
 from stencil.errors import BadInput, Refused
-from stencil.values import Variable, Withdrawn
+from stencil.values import Value, Variable, Withdrawn
 
 Point = tuple[bytes, list[Any]]
 """Its data, and the scalars to which that refers."""
@@ -39,7 +40,11 @@ _MARK = b"stencil state 2\n"
 _SIMPLE = (type(None), int, float, complex, str, np.number, np.bool_)
 
 
-class HeldElsewhere(Exception):
+class Unsaved(Exception):
+    """The state would come back otherwise, so no point is made."""
+
+
+class HeldElsewhere(Unsaved):
     """Something that no table shows refers to a part of the state."""
 
     def __str__(self) -> str:
@@ -47,6 +52,13 @@ class HeldElsewhere(Exception):
             f"a library or compiled code also holds {self.args[0]}, and would not have the "
             "restored one; give it a `copy.deepcopy`, or keep one in the stencil.State"
         )
+
+
+class Inexact(Unsaved):
+    """An object's own way of pickling would change it."""
+
+    def __str__(self) -> str:
+        return f"{self.args[0]} would not come back as it is; let its class pickle that too"
 
 
 class Codec:
@@ -82,7 +94,7 @@ class Codec:
     def encode(self, step: int, table: Table, more: dict[str, Any]) -> Point:
         """The script's objects are as in `table`. The entries of `more` are saved too.
 
-        Raises `Pathless` or `HeldElsewhere` if the state would come back with other sharing.
+        Raises `Pathless` or `Unsaved` if the state would come back otherwise.
         """
         point, copied = self._encode(step, table, more)
         if held := self._held_elsewhere(copied):
@@ -147,6 +159,27 @@ class Codec:
             np.random.set_state(numpy)
         return saved
 
+    def restore_last_step(self, saved: dict[str, Any]) -> None:
+        """For a loop with no step left, sets the variables that its last step would have."""
+        variables, left = self._around.variables, saved.get("left", {})
+        why = "`{}` was assigned in steps that were all skipped; keep it in the stencil.State"
+        unknown = {
+            it: Withdrawn(self._job._native, why.format(it)) for it in variables.left_by_steps
+        }
+        variables.assign({name: left.get(name, it) for name, it in unknown.items()})
+
+    def _left_by_steps(self) -> dict[str, Any]:
+        variables = self._around.variables
+        found = (
+            (it, frames.variable(variables.caller, it)) for it in sorted(variables.left_by_steps)
+        )
+        # A string may be a secret.
+        return {
+            k: it
+            for k, it in found
+            if type(it) is Value or (_is_simple(it) and not isinstance(it, str))
+        }
+
     def forget_first(self) -> None:
         """Lets go of the first state, which only `restore` needs, and the loop may replace."""
         del self._first, self._declared.first, self._declared.restorable
@@ -161,6 +194,9 @@ class Codec:
         """Refuses a point that a new driver could not load. Says whether it keeps a hash."""
 
         def load() -> None:
+            trial.check_exact(
+                pickler.pickled, {*map(id, self._declared.in_place.values()), *table.numbers}
+            )
             self._declared.rewind()
             tied = {row: table.things[row] for row in pickler.tied}
             data, around = pickler.file.getvalue(), (self._declared, self._code, self._constants)
@@ -175,6 +211,8 @@ class Codec:
                 f"{kept_hashes.REMEDY}"
             )
         if pickler.may_fail_to_load() and (failure := trial.failure_of(load)):
+            if failure.startswith(mark := f"{trial.Changed.__name__}: "):
+                raise Inexact(failure.removeprefix(mark))
             raise BadInput(
                 f"the state could be saved, but not loaded again ({failure}); keep plain data in "
                 "it. If an object that is hashed by an attribute is a key or a member of a set, "
@@ -198,7 +236,8 @@ class Codec:
         }
         cached, repeated = self._around.cached(), references.repeated(self._state)
         pickler = Pickler(self._declared, self._code, self._constants, table, cached, repeated)
-        last = {"keyed": pickler.keyed, "positions": pickler.iterators.positions}
+        last: dict[str, Any] = {"left": self._left_by_steps() if step else {}}
+        last |= {"keyed": pickler.keyed, "positions": pickler.iterators.positions}
         try:
             pickler.dump({"variables": {**vars(self._state)}} | self._declared.save() | last)
         except (pickle.PicklingError, TypeError, AttributeError) as error:

@@ -16,11 +16,14 @@ from collections.abc import Callable, Container
 from contextlib import suppress
 from typing import Any, NoReturn
 
+import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
 from stencil._capture import interrupts
 from stencil._capture.descriptions import ATOMS, is_listed_class
-from stencil._capture.introspect import CODE
+from stencil._capture.guards import are_equal
+from stencil._capture.introspect import CODE, attributes, is_cache
+from stencil._capture.origin import is_users_class
 from stencil._state.describing import is_ours
 
 _CALLED_BY_LOADING = {
@@ -93,6 +96,32 @@ def later(use: Callable[[Any], None], value: Any, in_place: Container[int]) -> C
         data, kept = file.getvalue(), saver.kept
         return lambda: use(_Loader(data, kept).load())
     return lambda: use(value)
+
+
+class Changed(Exception):
+    """Names an attribute that its object's own pickling changes."""
+
+
+def check_exact(things: list[Any], in_place: set[int]) -> None:
+    """Raises `Changed` if one of `things` would get other numbers. Only a trial may call it.
+
+    An attribute that comes back unset or None is a cache, or else fails at its first use.
+    """
+    for key, thing in {id(it): it for it in things}.items():
+        if key not in in_place and is_users_class(type(thing)) and runs_own_code(type(thing)):
+            copies: list[Any] = []
+            with interrupts.IgnoringFailure():
+                later(copies.append, thing, in_place)()
+            for name, value in attributes(thing).items() if copies else ():
+                rebuilt = attributes(copies[0]).get(name)
+                is_compared = _is_numeric(value) and rebuilt is not None and not is_cache(name)
+                if is_compared and not are_equal(rebuilt, value):
+                    raise Changed(f"`{name}` of the state's `{type(thing).__name__}`")
+
+
+def _is_numeric(value: Any) -> bool:
+    items = value if type(value) in (list, tuple) else [value]
+    return all(isinstance(it, int | float | complex | np.number | np.ndarray) for it in items)
 
 
 def unshare(arrays: list[Any]) -> None:

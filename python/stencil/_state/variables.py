@@ -1,6 +1,7 @@
 """The variables around a resumable loop, and which of them the script may still read."""
 
 import ast
+import ctypes
 import inspect
 import sys
 from collections.abc import Iterable, Iterator
@@ -32,6 +33,8 @@ class Variables:
         self._labels: dict[tuple[int, str], str] = {}
         self._places: dict[str, tuple[FrameType | Space, str]] = {}
         self._imported: set[str] = set()
+        self.left_by_steps: frozenset[str] = frozenset()
+        """Those that each step assigns anew, and that the script may read after its loop."""
         around = syntax.statements(caller)
         self._has_source = around is not None
         self._loop = around[-1] if around and isinstance(around[-1], ast.For) else None
@@ -93,6 +96,18 @@ class Variables:
         names = assigns(around[0]).union(*(code_names.names(it.__code__).rebound for it in own))
         return space, {name: space[name] for name in (names & space.keys()) - self._live(cell)}
 
+    def assign(self, values: dict[str, Any]) -> None:
+        """Sets variables of the code that has the loop."""
+        frame, code = self.caller, self.caller.f_code
+        own = (*code.co_varnames, *code.co_cellvars, *code.co_freevars)
+        for name, value in values.items():
+            if name in own:
+                frame.f_locals[name] = value
+                if sys.version_info < (3, 13):
+                    ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(frame), 0)
+            else:
+                frame.f_globals[name] = value
+
     def obstacle(self) -> str | None:
         """Why no variables could tell where the loop is, and the remedy. Call it from a step."""
         if not self._has_source:
@@ -124,9 +139,14 @@ class Variables:
         around: Any = syntax.statements(frame)
         if around:
             scope, statement = around[0], around[-1]
-            before = Liveness(scope.body, partial(may_swallow, frame)).before
+            before = (liveness := Liveness(scope.body, partial(may_swallow, frame))).before
             is_loop = statement is self._loop
             live = before[statement.body[0]] - self._counters if is_loop else before[statement]
+            if is_loop:
+                at_end = (
+                    before[statement.orelse[0]] if statement.orelse else liveness.after[statement]
+                )
+                self.left_by_steps = (at_end & assigns(statement)) - live
             aliases = (it for it in syntax.walk_scope(scope) if isinstance(it, ast.alias))
             self.add_imports(it.name for it in aliases if it.lineno >= statement.lineno)
             froms = (it for it in syntax.walk_scope(scope) if isinstance(it, ast.ImportFrom))

@@ -17,6 +17,8 @@ pub(super) struct Running {
 impl Background {
     pub fn start() -> std::io::Result<Arc<Self>> {
         let mut builder = Builder::new_multi_thread();
+        // A driver's observer of files may wait for these threads, so they must not wait for it.
+        builder.on_thread_start(|| _ = stencil_paths::set_paused(true));
         let runtime =
             builder.worker_threads(1).thread_name("stencil-client").enable_all().build()?;
         Ok(Arc::new(Self(Some(runtime))))

@@ -1,6 +1,7 @@
 //! The background task that keeps a driver's [`Session`] connected to whichever controller leads.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
@@ -34,6 +35,9 @@ pub(super) struct Link {
     /// Signalled when the session has heard something.
     pub heard: Condvar,
     pub monitor: Monitor,
+    /// Whether another driver has taken the job over. It can be read without the session's lock.
+    is_replaced: AtomicBool,
+    pub on_replaced: Mutex<Option<Box<dyn FnOnce() + Send>>>,
     /// This is notified when the session may have something to send.
     due: Notify,
     /// Messages should be sent at once, without waiting for others to join them.
@@ -41,6 +45,10 @@ pub(super) struct Link {
 }
 
 impl Link {
+    pub fn is_replaced(&self) -> bool {
+        self.is_replaced.load(Ordering::Relaxed)
+    }
+
     /// Has the session's messages sent soon.
     pub fn send_soon(&self) {
         self.due.notify_one();
@@ -193,6 +201,11 @@ impl Link {
             self.send_now();
         } else if session.unsent() > 0 {
             self.send_soon();
+        }
+        let is_replaced = matches!(session.end(), Some(End::Refused(Refusal::Replaced(_))));
+        self.is_replaced.store(is_replaced, Ordering::Relaxed);
+        if let Some(action) = self.on_replaced.lock().take_if(|_| is_replaced) {
+            action();
         }
         drop(session);
         self.heard.notify_all();

@@ -11,6 +11,7 @@ mod remote;
 mod script;
 mod spec;
 mod status;
+mod tenure;
 mod watch;
 
 use std::path::Path;
@@ -19,13 +20,13 @@ use std::time::Duration;
 
 use stencil_model::Failure;
 use stencil_net::{Access, Role};
-use stencil_protocol::MachineName;
 use stencil_protocol::client::{
     Claim, Exporting, JobSpec, Moves, Origin, Outcome, Receipt, Refusal, Reply, Request, Results,
     RetryKey,
 };
 use stencil_protocol::node::Driver;
 use stencil_protocol::status::{Event, EventKind, JobState, Printed};
+use stencil_protocol::{JobId, MachineName};
 
 use self::background::Background;
 pub use self::events::Events;
@@ -248,6 +249,7 @@ impl Cluster {
             }
         }
         let Some(reason) = failure else { return self.wait_for_script(events.job()) };
+        events.job().into_iter().for_each(|job| self.note_failure_heard(job, false));
         // The event has the cause only as text, which must do if the cluster has forgotten the job.
         let jobs = self.status_with_leader().map(|status| status.jobs).unwrap_or_default();
         Err(match jobs.into_iter().find(|job| Some(job.id) == events.job()).map(|job| job.state) {
@@ -255,6 +257,13 @@ impl Cluster {
             Some(JobState::Ended(Outcome::Failed(failure))) => failure.into(),
             _ => Failure::Driver(reason).into(),
         })
+    }
+
+    /// If the controllers miss this, they only tell of the failure once more.
+    fn note_failure_heard(&self, job: JobId, is_driver: bool) {
+        let request = Request::HeardFailure { key: Key::Fresh.resolve(), job, is_driver };
+        let quiet = Self { interrupter: Interrupter::default(), ..self.clone() };
+        drop(quiet.ask(request, false, Some(ELECTION_TIME)));
     }
 
     fn apply(&self, key: Key, request: impl FnOnce(RetryKey) -> Request) -> Result<()> {

@@ -1,11 +1,12 @@
 //! A cluster as a job's backend: the driver's thread's side of a [`Link`].
 
+use std::cell::Cell;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 use stencil_model::files::Version;
-use stencil_model::{Pieces, Scalar, Selection, Statement, ValueId};
+use stencil_model::{Failure, Pieces, Scalar, Selection, Statement, ValueId};
 use stencil_net::Connection;
 use stencil_paths::{Access, Versions};
 use stencil_protocol::Incarnation;
@@ -18,8 +19,9 @@ use super::background::Running;
 use super::guard_mark::GuardMark;
 use super::link::Link;
 use super::refusals::report_refusal;
+use super::tenure::ClusterTenure;
 use crate::backend::Interrupter;
-use crate::{Backend, End, Error, Interrupt, Monitor, Result, Session, TilingBasis};
+use crate::{Backend, End, Error, Interrupt, Monitor, Result, Session, Tenure, TilingBasis};
 
 /// This many statements are sent without lingering for more, or a quarter of the backlog if that is more.
 const BATCH: u64 = 64;
@@ -34,6 +36,9 @@ const INPUTS_PERIOD: Duration = Duration::from_secs(1);
 
 pub(super) struct Remote {
     claim: Claim,
+    tenure: Arc<ClusterTenure>,
+    /// Whether to tell the controllers when this driver shows its user that the job has failed.
+    reports_failure: Cell<bool>,
     incarnation: Incarnation,
     driver: DriverNumber,
     link: Arc<Link>,
@@ -65,8 +70,12 @@ impl Remote {
             opened.timeouts,
             connection,
         );
+        let tenure =
+            ClusterTenure { cluster: cluster.clone(), claim: claim.clone(), link: link.clone() };
         Self {
             claim,
+            tenure: Arc::new(tenure),
+            reports_failure: Cell::new(!is_submitted),
             incarnation: opened.incarnation,
             driver: opened.driver,
             link,
@@ -90,8 +99,10 @@ impl Remote {
             if !is_held && let Some(found) = look(&mut session) {
                 return Ok(found);
             }
-            if let Some(end) = session.end() {
-                return Err(self.error(end));
+            if let Some(end) = session.end().cloned() {
+                drop(session);
+                self.on_end_shown(&end);
+                return Err(self.error(&end));
             }
             if checked.is_none_or(|it: Instant| it.elapsed() > INPUTS_PERIOD)
                 && let Some((number, files)) = session.input_check.question()
@@ -107,6 +118,14 @@ impl Remote {
                 self.link.send_now();
             }
             MutexGuard::unlocked(&mut session, || self.interrupter.check())?;
+        }
+    }
+
+    fn on_end_shown(&self, end: &End) {
+        if matches!(end, End::Job(Outcome::Failed(it)) if !matches!(it, Failure::Driver(_)))
+            && self.reports_failure.take()
+        {
+            self.tenure.cluster.note_failure_heard(self.claim.job, true);
         }
     }
 
@@ -218,6 +237,9 @@ impl Backend for Remote {
         session.fail(reason);
         self.link.send_now();
         self.link.heard.wait_while_for(&mut session, |session| session.end().is_none(), FAREWELL);
+        let end = session.end().cloned();
+        drop(session);
+        end.inspect(|end| self.on_end_shown(end));
     }
 
     fn monitor(&self) -> Monitor {
@@ -254,6 +276,10 @@ impl Backend for Remote {
 
     fn claim(&self) -> Option<&Claim> {
         Some(&self.claim)
+    }
+
+    fn tenure(&self) -> Option<Arc<dyn Tenure>> {
+        Some(self.tenure.clone())
     }
 
     fn driver_number(&self) -> DriverNumber {

@@ -10,8 +10,9 @@ use crate::Result;
 const HEADING: &[u8] = b"an earlier release, up to byte ";
 
 impl Job {
-    /// Leaves the fingerprints in that part of the record uncompared, as those of an export are.
-    pub fn trust_earlier_release(&mut self) -> Result<()> {
+    /// Finds the part of the record whose fingerprints cannot be compared. A driver may repeat it only
+    /// if its script is known to be the same: the log holds it, or the user has said so.
+    pub fn note_earlier_release(&mut self, is_same_script: bool) -> Result<()> {
         let (heading, present_end) = ([NOTE, HEADING].concat(), self.backend()?.past().end.record);
         let schema = self.structure.schema();
         let noted = schema.code.values().find_map(|it| it.strip_prefix(&*heading)?.first_chunk());
@@ -27,7 +28,7 @@ impl Job {
             self.inherited_kernels.clear();
         }
         self.ship([&heading[..], &end.to_le_bytes()].concat())?;
-        self.session().into_iter().for_each(|mut it| it.trust_fingerprints_before(end));
+        self.session().into_iter().for_each(|mut it| it.note_earlier_release(end, is_same_script));
         Ok(())
     }
 }

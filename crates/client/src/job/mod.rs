@@ -143,6 +143,11 @@ impl Job {
         self.backend.as_ref()?.claim()
     }
 
+    /// Tells any thread whether this driver still has the job. `None` whenever [`Self::id`] is.
+    pub fn tenure(&self) -> Option<Arc<dyn crate::Tenure>> {
+        self.backend.as_ref()?.tenure()
+    }
+
     /// A random number that tells the job from any other, even where a cluster's folders were
     /// emptied and its ids began again. It lasts as long as the [id](Self::id) does.
     pub fn incarnation(&self) -> Option<Incarnation> {

@@ -484,9 +484,11 @@ impl Session {
         self.replay.iter_mut().for_each(|replay| replay.note_difference(text));
     }
 
-    /// Leaves the fingerprints uncompared that lie before this byte of the record.
-    pub(crate) fn trust_fingerprints_before(&mut self, end: u64) {
-        self.replay.iter_mut().for_each(|replay| replay.trusted = end);
+    /// Notes that the fingerprints before this byte of the record are an earlier release's.
+    pub(crate) fn note_earlier_release(&mut self, end: u64, is_same_script: bool) {
+        self.replay
+            .iter_mut()
+            .for_each(|it| (it.earlier_end, it.is_same_script) = (end, is_same_script));
     }
 
     /// A count of the pages and answers that only this driver has.

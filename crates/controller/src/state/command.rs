@@ -82,6 +82,8 @@ pub enum Ask {
     Move { job: JobId, attempt: Attempt, patch: PlannedPatch },
     /// Refuse it for good, so that an earlier sending that is still on its way is refused too.
     Refuse(Refusal),
+    /// Open or submit a job, unless the last one of its name has failed and nobody has heard of that.
+    Begin(Request),
 }
 
 /// A change to a job, whatever its attempt.

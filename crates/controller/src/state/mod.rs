@@ -3,6 +3,7 @@
 //! [`State`] holds the jobs, each [`Job`] is made of `parts`, and `command` lists what changes them.
 
 mod command;
+mod failures;
 mod invariants;
 mod job;
 mod keys;

@@ -64,6 +64,7 @@ impl State {
     ) -> Result<Option<Answer>, Refusal> {
         let request = match ask {
             Ask::Request(request) => request,
+            Ask::Begin(request) => self.tell_of_failure(&request).map(|()| request)?,
             Ask::Refuse(refusal) => return Err(refusal),
             Ask::Move { job: id, attempt, patch } => {
                 let mut moved = false;
@@ -101,7 +102,9 @@ impl State {
             }
             Request::Cancel(_, name) => match self.live_job(&name).map(|job| job.id) {
                 Ok(id) => self.change_job(id, cx, |job, cx| job.end(Outcome::Cancelled, cx)),
-                Err(_) if self.discard_shelved(&name, cx) => {}
+                Err(_) if self.discard_shelved(&name, cx) => {
+                    self.named(&name).map(|job| job.id).inspect(|&id| self.note_failure_heard(id));
+                }
                 Err(refusal) => return Err(refusal),
             },
             Request::CancelOwn(_, claim) => {
@@ -110,6 +113,7 @@ impl State {
                 }
                 self.change_job(claim.job, cx, |job, cx| job.end(Outcome::Cancelled, cx));
             }
+            Request::HeardFailure { job, is_driver, .. } => self.on_failure_heard(job, is_driver),
             Request::Retry(_, name) => self.retry(name, cx)?,
             Request::Drain { machine, drained: true, .. } => {
                 drop(self.excluded.insert(machine, Exclusion::Drained))

@@ -81,9 +81,11 @@ async fn live(
 ) -> io::Result<DriverEnd> {
     let home = shared.config.data_dir.join("drivers").join(job.to_string());
     let mut command = command(&shared.config, &driver.command, has_finished)?;
-    if let Some(variables) = variables {
+    if let Some(mut variables) = variables {
         let own = std::env::vars_os().map(|(name, value)| (name.into_vec(), value.into_vec()));
-        let restored = match variables.restore(&own.collect()) {
+        let own = own.collect();
+        variables.release_secrets(&own, |name| names(&driver, name));
+        let restored = match variables.restore(&own) {
             Ok(restored) => restored.into_iter(),
             Err(secret) => return Ok(DriverEnd::LacksSecret(secret)),
         };
@@ -110,7 +112,7 @@ async fn live(
     unsafe {
         command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?))
     };
-    command.current_dir(home.join("work"));
+    command.current_dir(home.join("work")).env("STENCIL_OWN_FOLDER", home.join("work"));
     command.env("STENCIL_CLUSTER", home.join("cluster")).env("STENCIL_JOB", name);
     command.env("STENCIL_SUBMISSION", format!("{job}@{}", shared.config.machine));
     // The processes of one run settle among themselves which of them takes the name.
@@ -136,6 +138,13 @@ async fn live(
         None if status.code().is_none() && death.self_inflicted => DriverEnd::Crashed(death.how),
         None => DriverEnd::Killed,
     })
+}
+
+/// Whether a submission spells out the name of a variable. A login's tokens are nothing to any other.
+fn names(driver: &Driver, variable: &[u8]) -> bool {
+    let words = driver.command.iter().map(|it| it.as_bytes());
+    let mut texts = words.chain(driver.files.iter().map(|(_, bytes)| &bytes[..]));
+    texts.any(|text| text.windows(variable.len().max(1)).any(|it| it == variable))
 }
 
 fn command(config: &Config, words: &[String], has_finished: bool) -> io::Result<Command> {

@@ -114,6 +114,11 @@ pub enum Request {
     /// The files that a new driver of the named job must leave alone: none if the job has ended, unless
     /// that driver only repeats the job. Answered by `Results`.
     Results { name: String, is_repeated: bool },
+    /// The user has been told that this job has failed, by its driver or else by a wait for it. So a
+    /// new job may take its name. Answered by `Accepted`.
+    HeardFailure { key: RetryKey, job: JobId, is_driver: bool },
+    /// Whether this job is still this driver's. Answered by `Accepted`.
+    Confirm(Claim),
 }
 
 impl Request {
@@ -125,7 +130,7 @@ impl Request {
             Move { key, .. } | Drain { key, .. } | Export { key, .. } | Resume { key, .. } => {
                 Some(key)
             }
-            CancelOwn(key, _) => Some(key),
+            CancelOwn(key, _) | HeardFailure { key, .. } => Some(key),
             _ => None,
         }
     }

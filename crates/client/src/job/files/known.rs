@@ -103,6 +103,10 @@ impl Known {
         self.kernels.values().any(|it| it.writes)
     }
 
+    pub fn paths(&self) -> impl Iterator<Item = &String> {
+        self.paths.keys()
+    }
+
     pub fn path(&self, path: &str) -> TaskUses {
         let merge = |one: TaskUses, other: &TaskUses| TaskUses {
             is_read: one.is_read || other.is_read,
@@ -123,6 +127,16 @@ impl Known {
             uses.changed.is_some() && len().is_some_and(|len| uses.is_written || len == 0)
         };
         self.paths.iter().filter(is_destroyed).map(|(path, _)| path)
+    }
+
+    /// The files that tasks left last, and that are not there. Only an idle job can be sure.
+    pub fn missing(&self) -> impl Iterator<Item = &String> {
+        let is_missing = |(path, uses): &(&String, &TaskUses)| {
+            uses.changed > Some(uses.changed_by_driver)
+                && uses.left.is_some_and(|it| it != Version::Absent)
+                && std::fs::symlink_metadata(path).is_err()
+        };
+        self.paths.iter().filter(is_missing).map(|(path, _)| path)
     }
 
     /// What all set-up calls have used, if that has grown since the last call.

@@ -184,6 +184,19 @@ impl Job {
         self.check_trail().map(|()| watch)
     }
 
+    /// The files that tasks left last, and that are not there.
+    pub fn missing_results(&mut self) -> Result<Vec<String>> {
+        let find = |job: &mut Self| {
+            job.learn_of_files();
+            let Files { known, watch, .. } = &job.files;
+            Vec::from_iter(known.missing().filter(|path| watch.protects(path)).cloned())
+        };
+        if !find(self).is_empty() {
+            self.backend()?.wait_until(|session| session.is_idle())?;
+        }
+        Ok(find(self))
+    }
+
     /// A result that has been destroyed since that time, and not by a task.
     fn destroyed_since(&mut self, time_ms: u64) -> Result<Option<String>> {
         let find = |job: &mut Self| {
@@ -333,6 +346,19 @@ impl Job {
     /// Notes that the next restart point holds the file at this absolute path.
     pub fn note_restorable(&mut self, path: String) -> Result<()> {
         self.end_lasting_uses().map(|()| self.note(FileNote::Restorable(path)))
+    }
+
+    /// The paths that earlier drivers' tasks have used, and those that hold the job's results.
+    pub fn known_paths(&mut self) -> Vec<String> {
+        self.learn_of_files();
+        let past = self.backend.as_ref().map(|it| it.past()).unwrap_or_default();
+        past.results.keys().chain(self.files.known.paths()).cloned().collect()
+    }
+
+    /// Whether a task is known to have read or listed what is at this absolute path.
+    pub fn is_read_by_tasks(&mut self, path: &str) -> bool {
+        self.learn_of_files();
+        self.files.known.path(path).is_read
     }
 
     /// Whether a task is known to have changed what is at this absolute path.

@@ -22,6 +22,7 @@ pub fn judge(
         Request::Drain { ref machine, drained, .. } => {
             check_drain(state, registry, jobs, machine, drained, now)?;
         }
+        Request::Open(..) | Request::Submit { .. } => return Ok(Ask::Begin(request)),
         _ => {}
     }
     Ok(Ask::Request(request))

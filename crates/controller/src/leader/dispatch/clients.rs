@@ -141,6 +141,7 @@ impl Leader {
                 missed.into_iter().for_each(|lines| self.out.tell_driver(conn, lines));
                 None
             }
+            Request::Confirm(claim) => state.claimed(&claim).map(|_| Some(Reply::Accepted))?,
             Request::ReplaceController(..) => {
                 let why = "replacing a controller takes the file cluster.access".into();
                 return Err(Refusal::Invalid(why));

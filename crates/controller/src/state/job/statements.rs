@@ -157,6 +157,10 @@ impl Job {
         self.drivers.move_to(machine);
     }
 
+    pub fn note_failure_heard(&mut self) {
+        self.drivers.note_failure_heard();
+    }
+
     pub fn end_script(&mut self, end: ScriptState, cx: &Applying) {
         self.drivers.end_script(end);
         if self.is_parked() {

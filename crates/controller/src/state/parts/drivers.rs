@@ -29,6 +29,9 @@ pub(crate) struct Drivers {
     /// Whether the job is parked, and not ended, if it finishes with answers that are not stored.
     #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
     pub may_park: bool,
+    /// Whether the job has failed, and its user has been told.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    pub is_failure_heard: bool,
 }
 
 impl Drivers {
@@ -64,6 +67,10 @@ impl Drivers {
 
     pub fn allow_parking(&mut self) {
         self.may_park = true;
+    }
+
+    pub fn note_failure_heard(&mut self) {
+        self.is_failure_heard = true;
     }
 
     pub fn end_script(&mut self, end: ScriptState) {

@@ -1,0 +1,100 @@
+"""Finds work that a loop has handed to a thread or a process, and that is not done yet.
+
+It would die with the driver, so the step that began it must not be skipped.
+"""
+
+import linecache
+import re
+import sys
+import threading
+import time
+import traceback
+from collections.abc import Iterator
+from types import FrameType
+from typing import Any
+
+from stencil._capture.origin import is_users_file
+from stencil._shipping import files
+
+_TAKES_WORK = re.compile(r"\bget\((\)|block|timeout|True)|\.get, ")
+"""Matches a line that waits for a queue's next item."""
+_POLL_S = 0.002
+
+
+class Background:
+    """The threads and processes of one loop. Make it as that begins."""
+
+    def __init__(self) -> None:
+        self._earlier = {*threading.enumerate(), *_processes(), *files.programs()}
+        self._consumers: set[threading.Thread] = set()
+        """The threads that have been seen to wait for a queue. Elsewhere, they are at work."""
+        self._unfinished()
+
+    def obstacle(self, patience_s: float) -> str | None:
+        """Waits for the work so far. If that takes too long, says what it is, and the remedy."""
+        deadline_s = time.monotonic() + patience_s
+        while work := self._unfinished():
+            if time.monotonic() > deadline_s:
+                return f"{work[0]} has not finished the work of earlier steps; wait for it at times"
+            time.sleep(_POLL_S)
+        return None
+
+    @files.unobserved()
+    def _unfinished(self) -> list[str]:
+        executors = _variable("concurrent.futures.process", "_threads_wakeups")
+        pooled = {it for each in executors for it in [*each.processes.values()]}
+        pooled |= {it for it in _processes() if re.search("PoolWorker|Manager|Loky", it.name)}
+        started = {*_processes(), *files.programs()} - self._earlier - pooled
+        found = [f"the process {it.pid}" for it in started]
+        return found + [f"the thread `{it.name}`" for it in self._busy_threads()]
+
+    def _busy_threads(self) -> Iterator[threading.Thread]:
+        queues = _variable("concurrent.futures.thread", "_threads_queues")
+        for thread in threading.enumerate():
+            is_queued = thread in queues and not queues[thread].empty()
+            top = sys._current_frames().get(thread.ident or 0)
+            if thread is threading.current_thread() or top is None:
+                continue
+            stack = [frame for frame, _ in traceback.walk_stack(top)]
+            modules = {frame.f_globals.get("__name__") for frame in stack}
+            is_scripts = thread in queues or _is_one_call(thread)
+            is_scripts |= any(is_users_file(frame.f_code.co_filename) for frame in stack)
+            if is_queued or _has_pool_work(thread, stack):
+                yield thread
+            elif not (is_scripts or "logging.handlers" in modules):
+                continue
+            elif _waits_for_queue(stack):
+                self._consumers.add(thread)
+            elif thread in self._consumers or thread in queues or thread not in self._earlier:
+                yield thread
+
+
+def _variable(module: str, name: str) -> dict[Any, Any]:
+    return dict(getattr(sys.modules.get(module), name, {}))
+
+
+def _processes() -> list[Any]:
+    module = sys.modules.get("multiprocessing")
+    return module.active_children() if module else []
+
+
+def _is_one_call(thread: threading.Thread) -> bool:
+    """Whether it calls a public function, such as `np.save`. A library's own threads serve it for
+    ever, in a class of their own or in a private function."""
+    called = getattr(thread, "function" if type(thread) is threading.Timer else "_target", None)
+    name = getattr(called, "__name__", "")
+    return called is not None and not re.search("^_|^run$|forever|loop|worker|watch", name)
+
+
+def _has_pool_work(thread: threading.Thread, stack: list[FrameType]) -> bool:
+    """Whether it collects the results of a pool, and some are still to come."""
+    collecting = (it for it in stack if it.f_code.co_qualname == "Pool._handle_results")
+    awaited = any(it.f_locals.get("cache") for it in collecting)
+    return awaited or bool(getattr(thread, "pending_work_items", None))
+
+
+def _waits_for_queue(stack: list[FrameType]) -> bool:
+    if getting := [it for it in stack if it.f_code.co_qualname == "Queue.get"]:
+        return not getattr(getting[0].f_locals.get("self"), "queue", None)
+    top = stack[0]
+    return bool(_TAKES_WORK.search(linecache.getline(top.f_code.co_filename, top.f_lineno or 0)))
