@@ -21,7 +21,7 @@ def test_its_jobs_go_on_from_their_checkpoints(tmp_path: Path) -> None:
         assert [it["checkpoint"] for it in jobs.values()] == [300, 300, 172]
         expected = run("run", "model.py", "--reference", "--", "plain", 400, cwd=tmp_path)[0]
         for name in ("plain", "declared"):
-            words = "model.py", "--name", name, "--", name, 400
+            words = "model.py", "--name", name, "--same-script", "--", name, 400
             assert cluster.run("run", *words, cwd=tmp_path)[0] == expected
         venues = ["--reference"], ["--name", "ocean", "--cluster", cluster.folder]
         reference, continued = (json.loads(run("bench", *OCEAN.split(), *it)[0]) for it in venues)
