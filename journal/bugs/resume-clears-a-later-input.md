@@ -6,9 +6,9 @@ Found by an independent tester (a model), on a record of clients' requests.
 
 **Cause.** Points followed only the paths that were files as the loop began.
 
-**Fix.** Points name the paths that the loop has changed. They hold the small ones that tasks read, or that lie where the set-up resets something. A resume puts those back, and is refused if its set-up has cleared another.
+**Fix.** Points name the paths that the loop has changed. They hold the small ones that tasks read, or that lie where the set-up resets something. A resume puts those back. It keeps a hard link to each file that its set-up removes, and so can bring back the others too.
 
-**What remains.** For a file that the point cannot hold, the refusal comes after the set-up has removed it. A rerun is stopped before, but an export does not carry the list of protected results.
+**What remains.** A submitted resume keeps no links, so it is refused only after its set-up has removed a large result. An export does not carry the list of results that protects a rerun.
 
 **Cost.** Up to 1,024 names and 128 KiB more in each point.
 

@@ -517,7 +517,7 @@ class Job(JobCore):
             overwrite: Whether to replace another job's output. Other files are never replaced.
         """
         options = Options(dims, coords or {}, attrs or {}, dtype, levels, mean, start)
-        output = Output(self, venue.resolve(path), fields, options, overwrite)
+        output = Output(self, venue.resolve_output(path), fields, options, overwrite)
         self._outputs.append(output)
         return output
 

@@ -10,6 +10,7 @@ from types import FrameType, SimpleNamespace
 from typing import Any, NoReturn
 
 from stencil._driver.core import JobCore
+from stencil._shipping import files
 from stencil._state.carried import Surroundings
 from stencil._state.effects import Effects
 from stencil._state.points import Codec, Unsaved
@@ -113,6 +114,7 @@ class _Loop:
         if pathless and not first:
             self._refuse(pathless)
         self._codec.forget_first()
+        files.drop_set_aside()
         job._link_corners()
         for output in job._outputs if newest else ():
             output._begin()

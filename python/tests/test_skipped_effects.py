@@ -314,3 +314,16 @@ def test_a_rerun_that_is_denied_its_clearing_leaves_the_job_unharmed(
     drive("run", script, "die", code=9)
     assert "may not remove or overwrite" in drive("run", script, code=3 if kind == "flag" else 1)[1]
     assert drive("run", script, "mended")[0] == "11.0"
+
+
+@pytest.mark.parametrize("clear", [CLEAR, "os.system('rm -rf in'); "])
+def test_a_resume_keeps_the_large_results_that_its_set_up_clears(
+    drive: Drive,  # noqa: F811
+    cluster: Cluster,
+    tmp_path: Path,
+    clear: str,
+) -> None:
+    save = "np.save(f'in/{step}', np.full(1 << 15, step))"
+    found = "[np.load(it)[0] for it in glob.glob('in/*')]"
+    drive("run", LOOP.format(clear + "os.mkdir('in')", save, found), "die", code=9)
+    assert go_on(cluster, tmp_path, export(cluster, tmp_path), tmp_path) == f"from 3 {WHOLE}"

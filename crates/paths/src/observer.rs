@@ -13,6 +13,7 @@ use rustix::rand::{GetRandomFlags, getrandom};
 
 use crate::exemptions::{is_exempt, resolve};
 use crate::library::{self, Functions};
+use crate::shadow;
 use crate::wire::{Access, Answer, Call, Message, Notice, RawCall};
 
 /// Room for three paths.
@@ -170,7 +171,9 @@ fn decide(call: &RawCall<'_>, given: &Path, pid: u32, handler: &mut dyn Handler)
         let answer = match is_ignored(&path) {
             true if !is_diverted => break,
             true => return Answer::Redirect(path),
-            false => handler.on_call(&Call { access, path: path.clone(), pid }),
+            false => {
+                shadow::answer(&Call { access, path: path.clone(), pid }, |it| handler.on_call(it))
+            }
         };
         let place = match &answer {
             Answer::Through(gate) if is_diverted => return Answer::Redirect(gate.to(&path)),

@@ -17,6 +17,7 @@ use stencil_paths::{
     Access, Answer, Call, Gate, Observer, Versions, is_exempt, resolve, set_paused,
 };
 
+use crate::aside::Aside;
 use crate::convert::{BadInput, blocking, on_signal};
 use crate::fence::Fence;
 
@@ -108,6 +109,7 @@ struct Uses {
     finished: Option<Results>,
     has_opened_protected_job: bool,
     spared: Spared,
+    aside: Aside,
     changes: VecDeque<(String, Change)>,
     /// The paths changed since they were last taken, each with whether it was only added to.
     recent: BTreeMap<String, bool>,
@@ -217,7 +219,9 @@ impl Uses {
                 self.denial(path, FileAccess::Read);
                 self.note_for_reruns(path, TrailUse::Of(FileAccess::Read));
             }
-            if access == FileAccess::Update {
+            if call.access == Access::Remove && self.watches().all(|it| it.is_in_set_up()) {
+                self.aside.before_removal(path);
+            } else if access == FileAccess::Update {
                 self.fences.iter().for_each(|it| it.before_rewrite(&call.path));
             }
             self.note(path, access);
@@ -407,6 +411,12 @@ impl Files {
         (path.is_absolute() && !is_exempt(&path, &here)).then(|| path.to_string_lossy().into())
     }
 
+    /// Where a run of the check writes the output with this resolved path, if not there.
+    #[staticmethod]
+    fn private_place(path: PathBuf) -> PyResult<Option<PathBuf>> {
+        Ok(unobserved(|| stencil_paths::private_place(&path))?)
+    }
+
     /// Bytes that differ for any other version of the file at `path`.
     #[staticmethod]
     fn version(py: Python<'_>, path: PathBuf) -> Vec<u8> {
@@ -436,6 +446,18 @@ impl Files {
     fn pass_fences(&self, path: PathBuf, is_change: bool) -> PyResult<Option<String>> {
         let pass = || self.shared.pass_fences(&path, is_change, Some(on_signal()));
         Ok(blocking(|| unobserved(pass))?.err())
+    }
+
+    fn set_removed_aside(&self, is_wanted: bool) {
+        self.shared.lock().aside.is_wanted = is_wanted;
+    }
+
+    fn set_aside(&self) -> BTreeMap<String, PathBuf> {
+        self.shared.lock().aside.links.clone()
+    }
+
+    fn drop_set_aside(&self) {
+        self.shared.lock().aside.clear();
     }
 
     /// Whether this process may have been replaced as the driver of the job `name`.

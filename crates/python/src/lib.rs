@@ -1,6 +1,7 @@
 //! `stencil._native`, the native half of the Python package. Users see only the Python half.
 #![cfg(feature = "extension")]
 
+mod aside;
 mod check;
 mod cluster;
 mod command;

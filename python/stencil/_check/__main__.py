@@ -162,11 +162,12 @@ class Check:
         """Runs the script in a new copy of the working directory, always at the same path."""
         root, path, started = self._temporary / "files", self._temporary / "trace", time.monotonic()
         shutil.rmtree(root, ignore_errors=True)
+        folder.forget_changes(self._temporary)
         path.write_text("")
         here, links = folder.copy(Path.cwd(), root)
         if is_shown:
             shared = ", ".join(["files outside it", *_shortened(links)])
-            text = f"Each run works in a copy of this folder, but shares and may write {shared}."
+            text = f"Each run works in a copy of this folder, and changes only copies of {shared}."
             self._say("folder", text, links=links)
         else:
             plan["outputs_max"] = 2 * len(self._serial.events)
@@ -175,6 +176,7 @@ class Check:
         variables = {"STENCIL_JOB": "check", **os.environ, **dict.fromkeys(THREAD_COUNTS, "1")}
         # Hosts have the hash seed 0.
         variables |= {"PYTHONHASHSEED": "1", "STENCIL_REFERENCE": "1", "PWD": str(here)}
+        variables["STENCIL_CHECK_FOLDER"] = str(self._temporary)
         shown: dict[str, Any] = {"stdout": sys.stderr} if self._is_json else {}
         hidden = {"stdout": subprocess.DEVNULL, "stderr": subprocess.PIPE}
         for _ in range(processes):
@@ -262,7 +264,10 @@ def main() -> int:
         )
     with suppress(KeyboardInterrupt), tempfile.TemporaryDirectory(prefix="stencil-check-") as path:
         _native.private_folder(path)
-        return Check(sys.argv[2:], sys.argv[1] == "json", Path(path).resolve()).verdict()
+        try:
+            return Check(sys.argv[2:], sys.argv[1] == "json", Path(path).resolve()).verdict()
+        finally:
+            folder.forget_changes(Path(path))
     return 130
 
 

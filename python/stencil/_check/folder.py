@@ -42,6 +42,16 @@ def copy(real: Path, root: Path) -> tuple[Path, list[str]]:
     return mirrored, links
 
 
+def forget_changes(temporary: Path) -> None:
+    """Undoes what a run has done outside its copy, as noted by `crates/paths/src/shadow.rs`."""
+    for made in sorted((it.readlink() for it in _entries(temporary / "made")), reverse=True):
+        with suppress(OSError):
+            made.rmdir() if made.is_dir() and not made.is_symlink() else made.unlink()
+    for kind in "made", "covered", "copies":
+        shutil.rmtree(temporary / kind, ignore_errors=True)
+        (temporary / kind).mkdir()
+
+
 def _entries(folder: Path) -> list[Path]:
     with suppress(OSError):
         return sorted(folder.iterdir())

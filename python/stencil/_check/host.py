@@ -44,6 +44,9 @@ class _Inspected(Kernels):
 
 
 def serve(host: _native.Host, printer: hosting.Labelled) -> None:
+    # Its observer keeps tasks from changing the files outside the check's folder.
+    (files := _native.Files()).observe()
+    files.pause(True)
     kernels, threads = _Inspected(host), _threads()
     while True:
         key, kernels.place, arguments, *_ = task = host.next()

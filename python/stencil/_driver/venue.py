@@ -77,6 +77,12 @@ def resolve(path: str | os.PathLike[str]) -> str:
     return os.path.abspath(os.path.join(os.environ.get("STENCIL_SUBMITTED_FROM", ""), path))
 
 
+def resolve_output(path: str | os.PathLike[str]) -> str:
+    """The same for an output, which a run of `--check` keeps to itself."""
+    full = resolve(path)
+    return str((recorder and _native.Files.private_place(os.path.realpath(full))) or full)
+
+
 def working_directory() -> str:
     """The working directory for every machine. A submitted script's is where it was submitted."""
     here = os.getcwd()

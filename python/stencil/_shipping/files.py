@@ -133,6 +133,7 @@ def observe() -> None:
         _files.protect(cluster, name, is_repeated)
     else:
         _protect_unended_job()
+    _files.set_removed_aside("STENCIL_RESUMED" in os.environ)
     _files.observe()
     listen()
 
@@ -210,8 +211,9 @@ def _lift_fences_of_handled_errors() -> None:
 
 
 @atexit.register
-def _remove_gates() -> None:
+def _clean_up() -> None:
     _files.remove_gates()
+    drop_set_aside()
 
 
 def close(job: _native.Job) -> None:
@@ -275,6 +277,16 @@ def programs() -> list[Any]:
 def note_change(path: str, access: file_events.Access) -> None:
     """Notes a change to one of the script's `changes` that nothing has announced."""
     _files.note(path, access)
+
+
+def set_aside() -> dict[str, Path]:
+    """A link to each file that a resumed script has removed before its loop."""
+    return _files.set_aside()
+
+
+def drop_set_aside() -> None:
+    """Completes those removals."""
+    _files.drop_set_aside()
 
 
 def has_made(path: str) -> bool:

@@ -77,7 +77,9 @@ class LoopFiles:
             written[path.removeprefix(folder)] = contents, not is_result, self._is_reset(path)
         logs = {}
         for path in (it for it, is_log in self._is_log.items() if is_log):
-            if os.path.isfile(path) and self._is_drivers(path):
+            # The job itself compares the versions of a file that tasks read.
+            is_own = self._is_drivers(path) and not self._job.is_read_by_tasks(path)
+            if is_own and os.path.isfile(path):
                 logs[path.removeprefix(folder)] = file_contents.size(path), os.stat(path).st_ino
         is_full = len(self._written) >= _PATHS_MAX
         crowded = [at for at, count in self._counts.items() if is_full or count >= _NEIGHBOURS_MAX]
@@ -86,6 +88,7 @@ class LoopFiles:
     @files.unobserved()
     def restore(self, saved: dict[str, Any], folder: str) -> None:
         """Puts back what the set-up has cleared, or refuses. The point was made in `folder`."""
+        self._bring_back_cleared(saved, folder)
         for name, facts in sorted(saved.get("written", {}).items(), reverse=True):
             for path in file_contents.meanings(name, folder):
                 self._restore_file(path, os.path.join(folder, name), *facts)
@@ -112,6 +115,18 @@ class LoopFiles:
                 if _count_entries(path) < min(_count_entries(earlier), _NEIGHBOURS_MAX):
                     left_behind.add_folder(path, earlier)
 
+    def _bring_back_cleared(self, saved: dict[str, Any], folder: str) -> None:
+        """Undoes a resumed set-up's removal of the files that the point names and does not hold."""
+        written = saved.get("written", {})
+        names = *(name for name, it in written.items() if it[0] is None), *saved.get("crowded", ())
+        named = {path for name in names for path in file_contents.meanings(name, folder)}
+        for path, link in files.set_aside().items():
+            is_named = len(written) >= _PATHS_MAX or named & {path, os.path.dirname(path)}
+            if is_named and not os.path.lexists(path):
+                os.makedirs(os.path.dirname(path), exist_ok=True)
+                os.link(link, path)
+                self._changes[path] = False
+
     def _is_same_file(self, path: str, inode: int) -> bool:
         """A new file may get the number of one that the user has removed."""
         return path not in self._made and os.path.exists(path) and os.stat(path).st_ino == inode
@@ -135,8 +150,8 @@ class LoopFiles:
         elif self._changes.get(path) or (is_input and (is_there or path in self._made)):
             self._job.refuse(
                 f"the script has cleared `{path}`, and skips the steps that wrote it. Clear it "
-                "before the first run, and not in the script. Restore it if you can, and run the "
-                "mended script again"
+                "before the first run, and not in the script. Restore it if it is gone, and run "
+                "the mended script again"
             )
         elif not is_there:
             left_behind.add(path, Source(first))

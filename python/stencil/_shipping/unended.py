@@ -30,7 +30,7 @@ def find() -> tuple[str, str] | None:
     with suppress(OSError, RuntimeError, ValueError, Error):
         cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
         command = ascii((os.getcwd(), sys.argv, os.environ.get("STENCIL_CLUSTER")))
-        if sys.argv[0].endswith(".py") and is_users_file(sys.argv[0]):
+        if (script := "".join(map(str, sys.argv[:1]))).endswith(".py") and is_users_file(script):
             _file = cache / "stencil/unended" / hashlib.sha256(command.encode()).hexdigest()
         if _file and _file.exists():
             _native.private_folder(_file.parent)

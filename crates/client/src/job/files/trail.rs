@@ -201,6 +201,10 @@ impl Trail {
         self.compare_repeated(false);
     }
 
+    pub fn is_in_first_iteration(&self) -> bool {
+        self.moment.load(Relaxed) >> OP_BITS == 0
+    }
+
     fn with_open<T>(&self, action: impl FnOnce(&mut OpenTrail, u64) -> T) -> Option<T> {
         let mut open = self.open.lock();
         let open = open.as_mut()?;

@@ -100,6 +100,11 @@ impl FileWatch {
         self.has_new_unobserved_code.swap(false, Ordering::Relaxed)
     }
 
+    /// Whether the driver has yet to end an iteration.
+    pub fn is_in_set_up(&self) -> bool {
+        self.trail.is_in_first_iteration()
+    }
+
     /// Protects these in place of any others.
     pub fn protect(&self, results: Results) {
         *self.results.lock() = results;
