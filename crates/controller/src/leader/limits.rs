@@ -29,6 +29,7 @@ pub(super) fn check(request: &Request) -> Result<(), Refusal> {
         ReplaceController(..) | CannotReach { .. } | Receipt(_) | HeardFailure { .. } => {
             return Ok(());
         }
+        FollowSubmission { name, .. } => (name, ""),
     };
     if first.len().max(second.len()) > NAME_BYTES_MAX {
         return Err(Refusal::Invalid(format!(

@@ -119,6 +119,8 @@ pub enum Request {
     HeardFailure { key: RetryKey, job: JobId, is_driver: bool },
     /// Whether this job is still this driver's. Answered by `Accepted`.
     Confirm(Claim),
+    /// Like `Events` with `follow`, for the job that was submitted under this key. The name is for a refusal to quote.
+    FollowSubmission { submission: RetryKey, name: String, from: u64 },
 }
 
 impl Request {
@@ -157,6 +159,8 @@ pub enum Exporting {
     Every(u64),
     /// No longer from time to time.
     Stop,
+    /// Now, from the older checkpoint that is kept because no newer one has a durable or second-zone copy.
+    Older,
 }
 
 /// What has come of an export or a resume that was accepted.

@@ -1,6 +1,7 @@
 //! What can be done to a cluster, and the storm that does it at random.
 
 mod gray;
+mod logs;
 mod losses;
 mod random;
 mod storm;
@@ -13,6 +14,7 @@ use stencil_protocol::Attempt;
 use stencil_protocol::node::DriverEnd;
 
 pub use self::gray::Mishap;
+pub use self::logs::StoredLog;
 pub(crate) use self::storm::Storm;
 pub use self::zones::ZONE_SEEDS;
 use crate::{Host, Micros, Pid, Role, World};
@@ -105,6 +107,12 @@ impl World {
         self.machine(host).disk.set_capacity(bytes);
     }
 
+    /// Makes a machine's disk fail every read, and take writes as before.
+    pub fn fail_reads(&mut self, host: Host) {
+        self.note_fault(format!("fail the reads of h{host}"));
+        self.machine(host).disk.set_unreadable(true);
+    }
+
     /// Flips a bit of a file, if the machine has it.
     pub fn corrupt(&mut self, host: Host, name: &str) {
         self.note_fault(format!("corrupt {name} on h{host}"));
@@ -166,6 +174,7 @@ impl World {
         self.network.mesh_delays.clear();
         for machine in self.machines.values_mut() {
             machine.disk.set_capacity(None);
+            machine.disk.set_unreadable(false);
             machine.is_rigged = false;
         }
         self.note_quorum();

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use stencil_checkpoint::export::{Export, Import, Step};
 use stencil_checkpoint::{Demand, Inventory, Manifest};
 use stencil_model::{Failure, Iteration};
 use stencil_protocol::export::Contents;
 use stencil_protocol::node::StoreRequestId;
-use stencil_protocol::{CheckpointId, JobId, MachineName};
+use stencil_protocol::{JobId, MachineName};
 
 use super::may_rest_on_one_machine;
 use crate::State;
@@ -128,30 +129,44 @@ fn begin(
         let record = origin.contents.description.record.as_ref();
         return Some(Work::Importing(Import::new(manifest, &origin.folder, record)));
     }
+    if let Some(request) = exports.request.as_ref().filter(|it| it.is_of_refuge)
+        && let Some(((earlier, _), refuge)) = manifest.refuge().zip(job.checkpoints.refuge.as_ref())
+    {
+        let (contents, number) = (refuge.contents.clone(), Some(request.number));
+        let page = |number| refuge.pages.get(&number).cloned();
+        return export_of(job, earlier, contents, page, &request.folder, number);
+    }
+    let record = &job.history.record;
+    let page = |number| record.read(number * record.page_bytes());
     let is_stalled = coordinator.is_some_and(JobCoordinator::is_stalled);
     let has_driver = coordinator.is_some_and(|it| it.driver.conn().is_some());
     let awaits_driver = has_driver && job.export_awaits_driver(wall_ms);
     let is_on_workers = job.is_running() && job.run.placed;
     let can_save = has_machines && !is_stalled && job.waiting.is_empty();
-    let (folder, request) = match (&exports.request, &exports.periodic) {
+    let due_folder = exports.due_folder(manifest.saved(), wall_ms);
+    let needs_better_cut = can_save && is_on_workers && !job.is_export_boundary(job.history.base);
+    let is_exportable = || inventory.can_restore(manifest) && job.export_contents().is_ok();
+    let (folder, request) = match (&exports.request, due_folder) {
+        // Requests may follow each other with no gap, so the two kinds take turns.
+        (Some(request), Some(folder))
+            if request.folder != *folder
+                && !exports.was_last_periodic
+                && !needs_better_cut
+                && is_exportable() =>
+        {
+            (folder, None)
+        }
         (Some(_), _)
             if can_save && (awaits_driver || (is_on_workers && job.export_needs_checkpoint())) =>
         {
             return None;
         }
         (Some(request), _) => (&request.folder, Some(request.number)),
-        (None, Some((folder, every_ms)))
-            if exports.is_last_older_than(*every_ms, wall_ms)
-                && manifest.saved() > exports.exported =>
-        {
-            if can_save && is_on_workers && !job.is_export_boundary(job.history.base) {
-                return Some(end_with(job, JobOp::ExportDue, out));
-            }
-            (folder, None)
-        }
+        (None, Some(_)) if needs_better_cut => return Some(end_with(job, JobOp::ExportDue, out)),
+        (None, Some(folder)) => (folder, None),
         _ => return None,
     };
-    let Some(checkpoint) = manifest.saved() else {
+    if manifest.saved().is_none() {
         let cause = if is_stalled {
             "`stencil why` says what holds it up"
         } else if !is_on_workers {
@@ -162,16 +177,14 @@ fn begin(
         let why = job.checkpoints.not_saved.as_deref().unwrap_or(cause);
         let outcome = Err(format!("the job has no saved checkpoint: {why}"));
         return Some(end_with(job, JobOp::Exported(Exported { request, outcome }), out));
-    };
+    }
     // If a provisional checkpoint is out of reach, the last one on three machines is exported.
     if let Some(fallback) = job.checkpoints.fallback.get()
         && !inventory.can_restore(manifest)
     {
         request.filter(|_| now.has_heard_all())?;
         if let Some((manifest, contents)) = manifest.of_fallback().zip(fallback.contents.clone()) {
-            let mark = fallback.position.mark;
-            let at = (fallback.position.id, mark.iteration, mark.is_inside_iteration);
-            return Some(export_of(job, &manifest, at, contents, folder, request));
+            return export_of(job, &manifest, contents, page, folder, request);
         }
     }
     let contents = match job.export_contents() {
@@ -182,27 +195,27 @@ fn begin(
             return Some(end_with(job, JobOp::Exported(Exported { request, outcome }), out));
         }
     };
-    let at = (checkpoint, job.history.base.iteration, job.history.base.is_inside_iteration);
-    Some(export_of(job, manifest, at, contents, folder, request))
+    export_of(job, manifest, contents, page, folder, request)
 }
 
+/// An export of the manifest's saved checkpoint. `page` gives those of its record that are not in the stores.
 fn export_of(
     job: &Job,
     manifest: &Manifest,
-    (checkpoint, iteration, inside_iteration): (CheckpointId, Iteration, bool),
     mut contents: Contents,
+    page: impl Fn(u64) -> Option<Bytes>,
     folder: &str,
     request: Option<u64>,
-) -> Work {
-    let record = &job.history.record;
-    let page = |number| record.read(number * record.page_bytes());
+) -> Option<Work> {
+    let (checkpoint, iteration) = (manifest.saved()?, Iteration(contents.description.iteration));
+    let inside_iteration = contents.description.inside_iteration;
     let id = job.exports.next_id(checkpoint, iteration);
     // A fallback was described before the runs that have begun since.
     contents.description.ancestors = job.exports.ancestors(id);
     let export = Box::new(Export::new(folder, id, manifest, contents, page));
     let written =
         WrittenExport { checkpoint, iteration, inside_iteration, folder: export.folder().into() };
-    Work::Exporting { export, request, written }
+    Some(Work::Exporting { export, request, written })
 }
 
 /// Logs how an export or an import has ended.
