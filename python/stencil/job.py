@@ -117,6 +117,7 @@ class Job(JobCore):
             opener = partial(self._cluster.open, *spec)
             if folder := cluster or os.environ.get("STENCIL_CLUSTER"):
                 self._trail = Trail(folder, self.name)
+            files.lift_fence(self.name)
             self._native = self._trail.open(self._cluster, opener) if self._trail else opener(False)
             naming.note_opened(named, self._native)
             if unfinished.jobs() and folder:
@@ -517,7 +518,7 @@ class Job(JobCore):
         with ExitStack() as learning:
             for axes in {it.grid._axes for it in fields if isinstance(it, TiledField)}:
                 learning.enter_context(axes.undone_on_error())
-            output = Output(self, venue.resolve(path), fields, options, overwrite)
+            output = Output(self, venue.resolve_output(path), fields, options, overwrite)
         self._outputs.append(output)
         self._label_fields()
         return output
@@ -576,6 +577,8 @@ class Job(JobCore):
         self._is_open, interrupted = False, isinstance(error, KeyboardInterrupt)
         self._state = "finished" if error is None else "cancelled" if interrupted else "failed"
         unfinished.discard(self)
+        if self._cluster is not None and all(it.name != self.name for it in unfinished.jobs()):
+            files.on_leaving(self.name, error)
         if error is None and self._trail:
             self._trail.note_finish()
         self._launcher.close()
@@ -585,7 +588,7 @@ class Job(JobCore):
                 for output in self._outputs if error is not None else ():
                     with suppress(Error):
                         output._salvage()
-            blamed = error is not None and not interrupted
+            blamed = not (error is None or interrupted or files.is_refusal(self._native, error))
             has_ended = self._native.leave(
                 traceback.format_exception_only(error)[0].strip() if blamed else None
             )
