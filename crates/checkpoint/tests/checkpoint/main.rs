@@ -1,10 +1,12 @@
 //! The crate's tests, in one binary.
 
+mod awaited;
 mod export;
 mod inventory;
 mod manifest;
 mod packs;
 mod schedule;
+mod slow_disks;
 mod spread;
 mod store;
 mod transfer;

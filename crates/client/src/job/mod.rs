@@ -16,6 +16,7 @@ mod earlier_release;
 mod files;
 mod fingerprint;
 mod import;
+mod orders;
 mod restart;
 mod scopes;
 mod scratch;
@@ -141,6 +142,11 @@ impl Job {
     /// What [`Cluster::cancel_own`](crate::Cluster::cancel_own) takes. `None` whenever [`Self::id`] is.
     pub fn claim(&self) -> Option<&Claim> {
         self.backend.as_ref()?.claim()
+    }
+
+    /// Tells any thread whether this driver still has the job. `None` whenever [`Self::id`] is.
+    pub fn tenure(&self) -> Option<Arc<dyn crate::Tenure>> {
+        self.backend.as_ref()?.tenure()
     }
 
     /// A random number that tells the job from any other, even where a cluster's folders were

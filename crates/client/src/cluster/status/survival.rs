@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_protocol::status::{CopyStatus, Process, Role};
 use stencil_protocol::words::{count, list};
-use stencil_protocol::{CorrelatedLoss, FailureDomain, MachineName};
+use stencil_protocol::{CorrelatedLoss, FailureDomain, JobId, MachineName};
 
 use super::Status;
 
@@ -13,9 +13,17 @@ use super::Status;
 pub struct Survival {
     /// The fewest machines that hold any part of the saved work, if there is any.
     pub copies_min: Option<u32>,
+    /// The fewest file systems that do.
+    pub disks_min: Option<u32>,
     /// The loss of each zone, and of the preemptible machines if some are durable; and what an
     /// operator would be needed for after it, if anything.
     pub losses: BTreeMap<CorrelatedLoss, Vec<&'static str>>,
+    /// The jobs of other logs of which the stores still hold checkpoints.
+    pub unknown_jobs: BTreeSet<JobId>,
+    /// The names of the failed jobs whose checkpoints are kept.
+    pub failed_jobs: Vec<String>,
+    /// The jobs that keep an older checkpoint, since only that has a durable or second-zone copy; and its iteration.
+    pub older_checkpoints: Vec<(String, u64)>,
 }
 
 impl Survival {
@@ -48,7 +56,10 @@ impl Survival {
             harms.into_iter().filter_map(|(is_so, harm)| is_so.then_some(harm)).collect()
         };
         let losses = losses.iter().map(|loss| (loss.clone(), harms(loss))).collect();
-        Self { copies_min: copies.copies_min, losses }
+        let CopyStatus {
+            copies_min, disks_min, unknown_jobs, failed_jobs, older_checkpoints, ..
+        } = copies.clone();
+        Self { copies_min, disks_min, losses, unknown_jobs, failed_jobs, older_checkpoints }
     }
 
     /// The same in sentences.
@@ -56,6 +67,10 @@ impl Survival {
         let mut remarks = Vec::from_iter(self.copies_min.map(|copies| match copies {
             0 => "A part of the saved work is on no connected machine.".to_owned(),
             1 => "A part of the saved work is on only one machine.".to_owned(),
+            _ if let Some(disks) = self.disks_min.filter(|&disks| disks < copies) => format!(
+                "Machines share a file system, so the loss of {} can take every copy of some saved work.",
+                count(disks, "disk")
+            ),
             _ => format!("Saved work survives the loss of any {}.", count(copies - 1, "machine")),
         }));
         let is_zone = |loss: &CorrelatedLoss| matches!(loss, CorrelatedLoss::Zone(_));
@@ -76,6 +91,26 @@ impl Survival {
                 ),
             }
         }));
+        remarks.extend(self.older_checkpoints.iter().map(|(name, iteration)| {
+            format!(
+                "The last checkpoint of {name} with a durable or second-zone copy is of iteration \
+                 {iteration}. That copy is kept, and `stencil export --older` writes it."
+            )
+        }));
+        if !self.failed_jobs.is_empty() {
+            remarks.push(format!(
+                "These failed jobs keep their checkpoints until `stencil cancel` frees them: {}.",
+                self.failed_jobs.join(", ")
+            ));
+        }
+        if !self.unknown_jobs.is_empty() {
+            let files = self.unknown_jobs.iter().map(|id| format!("checkpoints/j{id}-*"));
+            remarks.push(format!(
+                "The stores keep checkpoints of another log's jobs, in case that log returns. To free \
+                 them, delete {} in every node's folder.",
+                Vec::from_iter(files).join(" ")
+            ));
+        }
         remarks
     }
 }
