@@ -20,7 +20,7 @@ from stencil._io.tiling import Numbering, Numberings, Tiling
 from stencil._lints import stalls
 from stencil._mesh import labels
 from stencil._mesh.connectivity import LOCATIONS, Connectivity, On
-from stencil._mesh.parts import Division, given_parts, partition
+from stencil._mesh.parts import Division, filled, given_parts, partition
 from stencil.errors import BadInput
 from stencil.fields import DERIVED, Field, TiledField, Use
 from stencil.library import Library
@@ -60,6 +60,7 @@ class Mesh(Described):
             parts = job._native.auto_parts(faces, numbers, Library._is_any_loaded)
         if isinstance(parts, int | np.integer):
             owners = partition(connectivity, int(parts), costs)
+            owners = filled(owners, int(parts)) if self._is_auto else owners
         else:
             owners = given_parts(parts, faces)
         self._division = self._asked_division = Division(connectivity, owners, halo)

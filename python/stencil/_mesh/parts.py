@@ -32,6 +32,15 @@ def partition(mesh: Connectivity, parts: int, cost: Array | None) -> Array:
     return given_parts(np.frombuffer(_native.partition_graph(parts, *arrays), np.int32), faces)
 
 
+def filled(owners: Array, parts: int) -> Array:
+    """Halves the largest parts until there are so many. A rerun asks for as many as there were."""
+    owners = owners.copy()
+    for new in range(int(owners.max()) + 1, parts):
+        largest = np.flatnonzero(owners == np.bincount(owners).argmax())
+        owners[largest[len(largest) // 2 :]] = new
+    return owners
+
+
 def given_parts(parts: ArrayLike, faces: int) -> Array:
     """The part of each face, renumbered from 0 with none empty."""
     given = unmasked(parts, "`parts`")
