@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _native
+from stencil._driver import exported_land
 from stencil._driver.core import GridCore, JobCore, TopologyCore
 from stencil._driver.notebook import Described
 from stencil._io.axes import Axes
@@ -43,7 +44,15 @@ class Topology(TopologyCore, Described):
 
     def messages(self, name: str, dtype: DTypeLike = np.float64) -> Messages:
         """Declares outboxes, for messages of any length between neighbours."""
-        return Messages(self, name, dtype)
+        messages = Messages(self, name, dtype)
+        self._label_messages(vars(self).get("_neighbours", self._handle))
+        return messages
+
+    def _label_messages(self, carrier: _native.Topology) -> None:
+        """Tells exports, and their loader, the types of its messages and what carries them."""
+        for it in self._job._fields.values():
+            if isinstance(it, Messages) and it._topology is self:
+                self._job._native.label(it._handle, [(it.dtype.name, str(carrier.number()))])
 
 
 class Grid(Topology, GridCore):
@@ -101,7 +110,9 @@ class Grid(Topology, GridCore):
     @cached_property
     def _neighbours(self) -> _native.Topology:
         if self._has_spare_diagonals:
-            return self._confine(self._job._native.without_corners(self._handle))
+            twin = self._confine(self._job._native.without_corners(self._handle))
+            self._label_messages(twin)
+            return twin
         return self._handle
 
     def _facts(self) -> dict[str, object]:
@@ -310,6 +321,8 @@ class Grid(Topology, GridCore):
         ghosts: bool | None,
     ) -> Layout:
         """Checks the options of a field, and returns where its items lie."""
+        if boxes := [*exported_land.boxes_of(self._job._native, name, self.shape)]:
+            self._require_land(boxes)
         split = self._positions(name, dims)
         if np.ndim(extra) != 1 or min(extra, default=0) < 0:
             raise BadInput(f"`extra` lists lengths, as in extra=(40,); `{name}` has {extra!r}")

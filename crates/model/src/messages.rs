@@ -81,6 +81,19 @@ pub fn follow_edit<'a>(
     }
 }
 
+/// Gives the waiting messages in a mailbox of another job the ids that their topologies have in this
+/// one. Those whose topology it lacks are discarded, as if an edit had cut their links.
+pub fn renumber(mailbox: &mut Buffer, id_here: impl Fn(TopologyId) -> Option<TopologyId>) {
+    let mut renumbered = Buffer::default();
+    for (address, message) in records(mailbox) {
+        let arrived_through = address.arrived_through.and_then(&id_here);
+        if arrived_through.is_some() == address.arrived_through.is_some() {
+            append(&mut renumbered, Address { arrived_through, ..address }, message);
+        }
+    }
+    *mailbox = renumbered;
+}
+
 fn append(mailbox: &mut Buffer, address: Address, message: &[u8]) {
     let Address { link: (side, partition), arrived_through } = address;
     let through = arrived_through.map_or(0, |topology| u64::from(topology.0) + 1);

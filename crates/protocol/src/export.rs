@@ -4,6 +4,8 @@
 //! format. To rename one in the code, keep the old name with `#[serde(rename)]`. It uses only plain
 //! numbers and strings, so that no change to the model's types can reach the format.
 
+mod topologies;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -12,6 +14,10 @@ use serde::{Deserialize, Serialize};
 use stencil_model::{
     Axis, CodeHash, Dtype, Edge, Edit, Field, Grid, KernelSource, KernelSpec, Layout, PartitionId,
     Schema, Structure, Tile, Tiled, Topology, TopologyId,
+};
+
+pub use topologies::{
+    Pairing, TopologyDescription, TopologyNote, carrier_of, foreign_note, set_up_notes,
 };
 
 /// The built-in kernel that fills the fields that it writes from the export whose folder is its
@@ -163,6 +169,9 @@ pub struct GraphDescription {
     pub partitions: Vec<u32>,
     /// Each is a topology, a source and a reader.
     pub edges: Vec<[u32; 3]>,
+    /// Its topologies, by id. Earlier versions did not say.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    pub topologies: Vec<TopologyDescription>,
 }
 
 /// An exported field.
@@ -309,19 +318,30 @@ impl GraphDescription {
             edges: exported_edges(structure)
                 .map(|edge| [edge.topology.0, edge.from.0, edge.to.0])
                 .collect(),
+            topologies: TopologyDescription::all_of(structure.schema()),
         }
     }
 
-    /// The edit that gives `structure` these partitions and edges.
-    pub fn edit_from(&self, structure: &Structure) -> Edit {
-        let edge = |&[topology, from, to]: &[u32; 3]| Edge {
-            topology: TopologyId(topology),
-            from: PartitionId(from),
-            to: PartitionId(to),
+    /// Which graphs of `structure` these are.
+    pub fn pairing(&self, structure: &Structure) -> Pairing {
+        if !self.topologies.is_empty() {
+            return Pairing::new(&self.topologies, structure.schema());
+        }
+        let graphs: BTreeSet<_> = self.edges.iter().map(|edge| TopologyId(edge[0])).collect();
+        Pairing::of_graphs(&Vec::from_iter(graphs), structure)
+    }
+
+    /// The edit that gives `structure` these partitions and edges. Its new graphs keep their own.
+    pub fn edit_from(&self, structure: &Structure, pairing: &Pairing) -> Edit {
+        let edge = |&[topology, from, to]: &[u32; 3]| {
+            let topology = *pairing.ids.get(&TopologyId(topology))?;
+            Some(Edge { topology, from: PartitionId(from), to: PartitionId(to) })
         };
+        let paired: BTreeSet<_> = pairing.ids.values().collect();
         let partitions: BTreeSet<_> = self.partitions.iter().copied().map(PartitionId).collect();
-        let edges: BTreeSet<_> = self.edges.iter().map(edge).collect();
-        let present: BTreeSet<_> = exported_edges(structure).collect();
+        let edges: BTreeSet<_> = self.edges.iter().filter_map(edge).collect();
+        let present: BTreeSet<_> =
+            exported_edges(structure).filter(|it| paired.contains(&it.topology)).collect();
         Edit {
             remove_edges: present.difference(&edges).copied().collect(),
             remove: structure.partitions().difference(&partitions).copied().collect(),
@@ -358,7 +378,8 @@ impl FieldDescription {
             _ => Default::default(),
         };
         shape.iter_mut().zip(&axes).for_each(|(len, axis)| *len += 2 * u64::from(axis.ghosts));
-        let (dims, orders) = match schema.labels.get(&field.name) {
+        let labels = schema.labels.get(&field.name).filter(|_| field.layout != Layout::Messages);
+        let (dims, orders) = match labels {
             Some(labels) => labels.iter().map(|it| (it.name.clone(), it.order.clone())).unzip(),
             None => (field.dims.clone(), Vec::new()),
         };
@@ -410,12 +431,15 @@ impl FieldDescription {
     }
 }
 
+fn hex(hash: &CodeHash) -> String {
+    hash.0[..8].iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
 /// Begins the [`code_hash`] of a Python kernel. Change it when the same kernel is pickled otherwise.
 pub const PICKLING: &str = "3:";
 
 /// What tells this kernel's code from other code, as [`Description::kernels`] lists it.
 pub fn code_hash(kernel: &KernelSpec) -> String {
-    let hex = |hash: &CodeHash| hash.0[..8].iter().map(|byte| format!("{byte:02x}")).collect();
     let hash = kernel.code().map_or_else(|| "builtin".into(), hex);
     if matches!(kernel.source, KernelSource::Python(_)) {
         format!("{PICKLING}{hash}")

@@ -31,6 +31,14 @@ handles!(
 );
 
 #[pymethods]
+impl Topology {
+    /// Its number in its job.
+    fn number(&self) -> u32 {
+        self.0.id().0
+    }
+}
+
+#[pymethods]
 impl Value {
     /// Its number in its job.
     fn number(&self) -> u64 {

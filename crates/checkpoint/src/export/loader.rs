@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use stencil_model::{Kernel, KernelError, Registry, Task};
-use stencil_protocol::export::{Description, LOAD_KERNEL};
+use stencil_model::{Kernel, KernelError, Layout, Registry, Task, messages};
+use stencil_protocol::export::{Description, LOAD_KERNEL, Pairing, carrier_of};
 use stencil_zarr::Region;
 
 use super::arrays::{Array, Geometry, Padded};
@@ -89,6 +89,15 @@ impl Loader {
                 && let Some(region) = array.region_of(geometry, task.partition)
             {
                 *buffer = array.read_region(geometry, &region)?;
+            }
+            let (declared, exported) = (task.schema.field(field), &description.graph.topologies);
+            if let Some((_, carrier)) = carrier_of(declared, task.schema) {
+                messages::renumber(buffer, |_| Some(carrier));
+            } else if declared.layout == Layout::Messages && !exported.is_empty() {
+                let Pairing { ids, is_ambiguous } = Pairing::new(exported, task.schema);
+                messages::renumber(buffer, |id| {
+                    ids.get(&id).copied().or(is_ambiguous.then_some(id))
+                });
             }
         }
         Ok(())

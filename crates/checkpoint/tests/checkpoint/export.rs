@@ -41,7 +41,7 @@ fn contents(world: &World, name: &str) -> Contents {
         job: name.into(),
         id: Some(id(world, 5)),
         iteration: world.manifest.saved().unwrap().0,
-        graph: GraphDescription { partitions: (0..PARTITIONS).collect(), edges: Vec::new() },
+        graph: GraphDescription { partitions: (0..PARTITIONS).collect(), ..Default::default() },
         fields: vec![list],
         record: Some(RecordDescription { bytes: 15, page_bytes: 6, ..Default::default() }),
         ..Description::default()

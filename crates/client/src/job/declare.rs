@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use stencil_model::*;
 use stencil_protocol::encoded_len;
+use stencil_protocol::export::TopologyNote;
 
 use super::check_size;
 use crate::{FieldRef, Job, KernelRef, Misuse, Result, SubsetRef, TopologyRef};
@@ -72,10 +73,11 @@ impl Job {
 
     pub(super) fn declare_set(&mut self, set: BTreeSet<PartitionId>) -> Result<SetId> {
         let known = self.structure.sets().iter().position(|known| **known == set);
-        let id = SetId(known.unwrap_or(self.structure.sets().len()) as u32);
         if known.is_none() {
             self.change(Change::Set(set), "declare a subset")?;
         }
+        // The change may first have loaded an export, which declares subsets too.
+        let id = SetId(known.unwrap_or_else(|| self.structure.sets().len() - 1) as u32);
         self.fingerprinter.on_subset(id, &self.structure.sets()[id.index()]);
         Ok(id)
     }
@@ -269,6 +271,23 @@ impl Job {
             self.change(edit, "edit the graph")?;
         }
         Ok(topology)
+    }
+
+    /// Tells exports about a topology. Unlike a declaration, this never loads the job's own export.
+    pub(super) fn note_topology(&mut self, (name, labels): TopologyNote) -> Result<()> {
+        let known = self.structure.schema().labels.get(&name);
+        if known.map_or(labels.is_empty(), |known| *known == labels) {
+            return Ok(());
+        }
+        let change = Change::Declare(Declaration::Labels(name, labels));
+        self.structure.check_change(&change)?;
+        // A driver that is catching up sends its labels when it has done so.
+        if self.on_cluster.is_none() {
+            self.backend()?.make_room()?;
+            self.backend()?.issue(Statement::Change(change.clone()))?;
+        }
+        self.structure.apply(&change);
+        Ok(())
     }
 
     fn declare(&mut self, declaration: Declaration) -> Result<()> {

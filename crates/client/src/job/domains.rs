@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_model::{FieldId, Launch, ModelError, PartitionId, Schema, SetId, TopologyId};
+use stencil_protocol::export::foreign_note;
 
 use crate::{Job, Misuse, Result, TopologyRef};
 
@@ -59,7 +60,9 @@ impl Job {
         foreign: impl IntoIterator<Item = PartitionId>,
     ) -> Result<()> {
         let domain = Domain { count, foreign: foreign.into_iter().collect() };
-        self.domains.by_topology.insert(topology.id_in(self.owner)?, domain);
+        let id = topology.id_in(self.owner)?;
+        self.note_topology(foreign_note(id, domain.foreign.iter().copied()))?;
+        self.domains.by_topology.insert(id, domain);
         self.domains.narrowed.clear();
         Ok(())
     }

@@ -15,7 +15,7 @@ use stencil_model::*;
 use stencil_protocol::client::Origin;
 use stencil_protocol::export::{
     AxisDescription, Description, FieldDescription, GraphDescription, LOAD_KERNEL,
-    LayoutDescription, PICKLING, code_hash,
+    LayoutDescription, PICKLING, carrier_of, code_hash, set_up_notes,
 };
 use stencil_protocol::record::decode_scalars;
 
@@ -156,8 +156,15 @@ impl Import {
                     .push(format!("the field `{name}` is new, and stays as it was set up"));
                 continue;
             };
-            if kind_of(&ours) != kind_of(theirs) {
-                let [ours, theirs] = [&ours, theirs].map(kind_of);
+            let mut kinds = [&ours, theirs].map(kind_of);
+            if let Some((now, _)) = carrier_of(field, schema).filter(|_| kinds[0] == kinds[1])
+                && let Some(then) =
+                    description.graph.topologies.iter().find_map(|it| it.fields.get(name))
+            {
+                kinds = [now, then.as_str()].map(|dtype| format!("messages of {dtype}"));
+            }
+            if kinds[0] != kinds[1] {
+                let [ours, theirs] = kinds;
                 return Err(self.refusal(format!(
                     "`{name}` is now {ours}, and was exported as {theirs}; rename it to begin it afresh"
                 )));
@@ -220,7 +227,19 @@ impl Import {
     /// The script's mask decides which tiles are in the job, but for those that the loop has edited.
     fn edit_to(&self, graph: &GraphDescription, structure: &Structure) -> Result<Edit, Misuse> {
         let schema = structure.schema();
-        let mut edit = graph.edit_from(structure);
+        let pairing = graph.pairing(structure);
+        if pairing.is_ambiguous {
+            return Err(self.refusal(
+                "it is not known which of the script's graphs are the exported ones; declare those \
+                 as the exported script did, and anything new after them"
+                    .into(),
+            ));
+        }
+        let mut edit = graph.edit_from(structure, &pairing);
+        let is_new = |id| !pairing.ids.values().any(|it| *it == id);
+        let has_new_graph =
+            structure.topologies().any(|id| *schema.topology(id) == Topology::Graph && is_new(id));
+        let has_edges = graph.edges.iter().any(|it| pairing.ids.contains_key(&TopologyId(it[0])));
         let follows_mask = |id: &mut PartitionId| {
             let has_it = |it: &Topology| match it {
                 Topology::Grid(grid) => grid.contains(*id),
@@ -229,9 +248,11 @@ impl Import {
             };
             self.edited().is_some() && !self.has_edited(id) && schema.topologies.iter().any(has_it)
         };
-        let opened = edit.remove.extract_if(.., follows_mask).last();
+        let is_set_up =
+            |id: &mut PartitionId| follows_mask(id) || has_new_graph && !self.has_edited(id);
+        let opened = edit.remove.extract_if(.., is_set_up).last();
         let closed = edit.add.extract_if(.., |id| follows_mask(id) && !is_land(schema, *id)).last();
-        if let Some(tile) = opened.or(closed).filter(|_| !graph.edges.is_empty()) {
+        if let Some(tile) = opened.or(closed).filter(|_| has_edges) {
             return Err(self.refusal(format!(
                 "a graph joins the tiles, and only one of the scripts sets up tile {tile}; keep the \
                  exported tiles"
@@ -248,7 +269,8 @@ impl Import {
     /// The notice of the partitions that the job has, and the export lacks.
     fn new_partitions(&self, structure: &Structure) -> Option<String> {
         let description = &self.origin.contents.description;
-        let new = description.graph.edit_from(structure).remove;
+        let is_new = |id: &&PartitionId| description.graph.partitions.binary_search(&id.0).is_err();
+        let new: Vec<_> = structure.partitions().iter().filter(is_new).collect();
         let fate = if description.record.is_some() { "begin as zeros" } else { "stay as set up" };
         let (first, count) = (new.first()?, new.len());
         Some(format!("the export lacks {count} of its partitions, from {first} on, which {fate}"))
@@ -256,14 +278,18 @@ impl Import {
 }
 
 /// Whether `tile` would be all land if it were in the job, as one that a grid with ghost cells has
-/// left out would.
+/// left out would. It must be so on every grid, and index lists are made for the tiles of the set-up.
 pub(super) fn is_land(schema: &Schema, tile: PartitionId) -> bool {
-    let mut fields = (0..schema.fields.len() as u32).map(FieldId);
-    let first = fields.find_map(|it| schema.tiled(it).zip(schema.tile(it, tile)));
-    first.is_some_and(|((_, grid), tile)| {
-        let land = tile.land_bytes(grid).into_iter().map(|run| run.len()).sum::<usize>();
-        land > 0 && land == tile.interior_bytes()
-    })
+    let fields = (0..schema.fields.len() as u32).map(FieldId);
+    let mut tiles = fields.filter_map(|it| schema.tiled(it).zip(schema.tile(it, tile))).peekable();
+    let has_lists = schema.topologies.iter().any(|it| matches!(it, Topology::Indexed(_)));
+    let mut seen = BTreeSet::new();
+    !has_lists
+        && tiles.peek().is_some()
+        && tiles.filter(|((it, _), _)| seen.insert(it.grid)).all(|((_, grid), tile)| {
+            let land = tile.land_bytes(grid).into_iter().map(|run| run.len()).sum::<usize>();
+            land > 0 && land == tile.interior_bytes()
+        })
 }
 
 /// Refuses an export that has left out the faces between one of its tiles and a missing one.
@@ -408,6 +434,8 @@ impl Job {
 
     /// Loads an export that was cut at a restart point, if that is due, and returns its state.
     pub(super) fn import_at_restart_point(&mut self) -> Result<Option<DriverState>> {
+        self.note_set_up()?;
+        self.backend()?.make_room()?;
         let Some(import) = self.pending_import() else { return Ok(None) };
         let contents = &import.origin.contents;
         if contents.description.record.is_some() {
@@ -433,8 +461,14 @@ impl Job {
         Ok(Some(state))
     }
 
+    /// Tells later exports which edges the graphs have, before an earlier one changes them.
+    fn note_set_up(&mut self) -> Result<()> {
+        set_up_notes(&self.structure).into_iter().try_for_each(|note| self.note_topology(note))
+    }
+
     /// Takes the partitions and edges of the restart point that came with the export's record.
     pub(super) fn take_exported_graph(&mut self) -> Result<()> {
+        self.note_set_up()?;
         let Some(import) = &self.import else { return Ok(()) };
         check_faces(&import.origin.contents.description).map_err(|why| import.refusal(why))?;
         let point = import.origin.contents.description.restart_point.as_ref();
