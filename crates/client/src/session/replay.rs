@@ -148,7 +148,7 @@ impl Replay {
 
     /// Whether enough of the record is here for the driver's next call.
     pub fn is_ready(&self) -> bool {
-        self.next.is_some() || self.is_import_due() || self.is_over()
+        self.next.is_some() || self.landed.is_some() || self.is_import_due() || self.is_over()
     }
 
     /// What becomes of the next entry if it is a block that ends no iteration, given the open one.
@@ -158,6 +158,10 @@ impl Replay {
         body: &Body,
         fingerprint: impl Fn() -> Fingerprint,
     ) -> Result<Option<RecordedCut>, Stop> {
+        // An interrupted skip is made again, and what lies beyond it is not for the open block.
+        if self.is_skipping() {
+            return Ok(None);
+        }
         let decide = |entry: &Entry| {
             let fits = !body.ops.is_empty() && entry.scalars().len() == body.registers as usize;
             if fits
@@ -441,5 +445,28 @@ fn action(kind: Kind) -> &'static str {
         Kind::RestartPoint => "begins its resumable loop",
         Kind::Import => "loads its export",
         Kind::Finish => "finishes",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stencil_model::RestartPoint;
+
+    use super::*;
+
+    #[test]
+    fn a_driver_whose_skip_was_interrupted_can_call_again() {
+        let (data, args, handles, edited) = Default::default();
+        let point = Statement::RestartPoint(RestartPoint { data, args, handles, edited });
+        let entry = Entry::new(&point, std::iter::empty());
+        let record = Bytes::from([&entry.header()[..], &entry.bytes[..]].concat());
+        let end = Bookmark { record: record.len() as u64, ..Bookmark::default() };
+        let mut replay = Replay::new(&Past { end, ..Past::default() }).unwrap();
+        replay.on_bytes(0, &record).unwrap();
+        replay.skip_to(Bookmark::default()).unwrap();
+        assert!(!replay.is_ready());
+        replay.on_bytes(0, &record).unwrap();
+        assert!(replay.is_ready(), "the repeated call begins by waiting for this");
+        assert!(replay.take_landing().is_some() && replay.is_over());
     }
 }
