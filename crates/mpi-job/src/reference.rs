@@ -18,7 +18,8 @@ pub fn run_reference(program: Program) -> Result<(), String> {
 
 fn run(program: Program) -> Result<(), Failure> {
     let host = Arc::new(Host::new(program)?);
-    let processes = (0..host.program.ranks).map(|rank| Process::start(&host, rank, &[]));
+    let processes =
+        (0..host.program.ranks).map(|rank| Process::start(&host, rank, &[], &Default::default()));
     let mut processes = processes.collect::<Result<Vec<_>, _>>()?;
     let (round, budget, attempt) = (Round::first(0), pace::BUDGET_FIRST, Order::REFERENCE);
     let mut order = Order { action: Order::RUN, round, budget, attempt, ..Order::default() };
@@ -26,14 +27,15 @@ fn run(program: Program) -> Result<(), Failure> {
     loop {
         let began = Instant::now();
         let locations = processes.iter_mut().map(Some).map(Location::Local).collect();
-        let outcome = Relay::new(host.segment(), locations, None).run(order);
+        let outcome = Relay::new(host.segment(), locations, None).run(order, |_| {});
+        let ran = began.elapsed();
         for process in &mut processes {
-            output::show(&process.streams.take()?);
+            output::show(&process.streams.take(ran)?)?;
         }
         if outcome? {
             return Ok(());
         }
         order.round = Round::first(order.round.iteration() + 1);
-        order.budget = pace::next_budget(order.budget, began.elapsed(), pace::ITERATION);
+        order.budget = pace::next_budget(order.budget, ran, ran, pace::ITERATION);
     }
 }
