@@ -210,7 +210,10 @@ INTERRUPTED = """
     import os, signal
 
     t = job.grid((2,), (2,)).field("t")
-    job.launch(lambda t: time.sleep(3), write(t))
+    for seconds in 0, 3:
+        t.fetch()
+        job.end_iteration()
+        job.launch(lambda t, seconds: time.sleep(seconds), write(t), seconds)
     signal.signal(signal.SIGALRM, signal.default_int_handler)
     while True:
         try:
@@ -222,7 +225,7 @@ INTERRUPTED = """
             pass
     print(float(t.sum()))
     if "first" in how:
-        os._exit(0)
+        os._exit(9)
 """
 
 
@@ -231,5 +234,5 @@ def test_a_driver_that_repeated_an_interrupted_fetch_can_be_run_again(
     own_cluster: Cluster, tmp_path: Path
 ) -> None:
     (tmp_path / "model.py").write_text(HEAD + INTERRUPTED)
-    for how in "first", "again":
-        own_cluster.run("run", "--name", "sea", "model.py", "--", how, cwd=tmp_path)
+    for how, code in ("first", 9), ("again", 0):
+        own_cluster.run("run", "--name", "sea", "model.py", "--", how, cwd=tmp_path, code=code)
