@@ -54,8 +54,16 @@ pub struct ClusterStatus {
 pub struct CopyStatus {
     /// The fewest that any pack has, unless nothing is saved.
     pub copies_min: Option<u32>,
+    /// The same, if copies on one file system count as one.
+    pub disks_min: Option<u32>,
     /// The losses that would take every copy of some pack.
     pub fatal_losses: BTreeSet<CorrelatedLoss>,
+    /// The jobs of other logs of which the stores hold packs. Nothing deletes those.
+    pub unknown_jobs: BTreeSet<JobId>,
+    /// The names of the failed jobs whose checkpoints are kept.
+    pub failed_jobs: Vec<String>,
+    /// The jobs that keep an older checkpoint, since only that has a durable or second-zone copy; and its iteration.
+    pub older_checkpoints: Vec<(String, u64)>,
 }
 
 /// What keeps a drained machine from being removed.
@@ -85,7 +93,7 @@ impl std::fmt::Display for DrainState {
             Self::Copying => "draining: its copies are being made again on other machines",
             Self::NoRoom => {
                 "idle, but not safe to remove: fewer than three other machines can take its copies; \
-                 add a machine, or export first"
+                 add a machine, make room on a full disk, or export first"
             }
         })
     }

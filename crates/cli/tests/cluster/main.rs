@@ -5,7 +5,9 @@ mod exports;
 mod hostile;
 mod local;
 mod options;
+mod other_logs;
 mod outages;
+mod refuge;
 mod submit;
 mod supervision;
 #[path = "../support/mod.rs"]

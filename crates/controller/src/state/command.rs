@@ -50,6 +50,8 @@ pub enum Op {
     Part { size: usize, offset: usize, bytes: Bytes },
     /// These are the machines whose nodes have been told to stop. They count as drained.
     Leaving(BTreeSet<MachineName>),
+    /// A leader's first command. The ids of the jobs that follow begin at random.
+    TakeOver,
 }
 
 /// Why a machine gets no work, and until when. It also ends if a job cannot do without the machine.
@@ -140,6 +142,8 @@ pub enum JobOp {
     DriverReturned(RetryKey),
     /// The job is not to end while its submitted script could need an answer that is not stored.
     KeepForScript,
+    /// After repairs, only these losses would take every copy of some pack of this saved checkpoint.
+    Spread(CheckpointId, BTreeSet<CorrelatedLoss>),
 }
 
 /// A change to one attempt.
@@ -228,6 +232,9 @@ pub struct Acknowledgement {
     pub advance: Option<Advance>,
     /// How long tasks have taken.
     pub task_times: TaskTimes,
+    /// The losses that would take every copy of some pack.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    pub risks: Option<BTreeSet<CorrelatedLoss>>,
 }
 
 /// What it takes to tell a stuck task, once the workers and the leader that timed the others are gone.

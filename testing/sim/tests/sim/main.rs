@@ -11,6 +11,7 @@ mod hangs;
 mod lasting;
 mod losses;
 mod moves;
+mod other_logs;
 mod regressions;
 mod restarts;
 mod scenarios;
@@ -18,6 +19,7 @@ mod seeds;
 mod slow_machines;
 mod stragglers;
 mod stuck_tasks;
+mod unreadable_disks;
 mod zones;
 
 use stencil_client::job_spec;
