@@ -1,5 +1,6 @@
 STENCIL := target/release/stencil
-PYTHON_SOURCES := python testing/known_issues/test_known_issues.py testing/audit testing/faults/src crates/dashboard/tests examples bench docs/site
+PYTHON_SOURCES := python $(addprefix testing/known_issues/,test_known_issues.py answers operations refusals security) \
+	testing/audit testing/faults/src crates/dashboard/tests examples bench docs/site
 
 # The versions that `import stencil` accepts.
 PYTHONS := 3.11 3.12 3.13 3.14

@@ -104,9 +104,17 @@ def test_commands_exist_and_have_the_options_that_are_shown(document):
             assert re.search(rf"{option}\b", shown), line
 
 
-def test_the_readme_counts_the_known_issues():
-    count = (ROOT / "docs/known-issues.md").read_text().count("\n- **")
-    assert f"[{count} known issues]" in (ROOT / "README.md").read_text()
+def bold_names(text: str) -> list[str]:
+    """Those that begin an item of a list, or a row of a table."""
+    return sorted(re.findall(r"^[-|] \*\*(.+?)\*\*", text, re.M))
+
+
+def test_the_readme_and_the_page_name_the_same_known_issues() -> None:
+    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    page = bold_names((ROOT / "docs/known-issues.md").read_text())
+    assert bold_names(section) == page
+    limits = bold_names((ROOT / "docs/promises.md").read_text().split("\n## Limits that")[1])
+    assert limits and {*limits} <= {*page}
 
 
 def test_the_site_builds_and_its_references_are_whole(cluster, tmp_path):

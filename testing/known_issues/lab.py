@@ -5,7 +5,7 @@ import random
 import shutil
 import signal
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from kit import Cluster, Process, need, until, write
@@ -51,14 +51,14 @@ class Lab(Cluster):
     def data_of(self, name: str) -> Path:
         return self.folder.with_name(name)
 
-    def boot(self, *names: str, env: Mapping[str, str] = {}) -> None:
+    def boot(self, *names: str, env: Mapping[str, str] = {}, options: Iterable[str] = ()) -> None:
         for name in names:
             role = ["node", "--cores", "1", "--no-pin", "--memory", "1G"]
             if name in self.controllers:
                 role = ["controller", "--advertise", self._address(name)]
             machine = "m" + name[1:] if self._is_shared else name
             place = "--machine", machine, "--data", self.data_of(name)
-            self._processes[name] = self.start(*role, *place, "--quiet", env=env)
+            self._processes[name] = self.start(*role, *place, *options, "--quiet", env=env)
 
     def up(self, env: Mapping[str, str] = {}) -> "Lab":
         """Starts everything, and waits until it is whole and has chosen its witnesses."""

@@ -65,7 +65,7 @@ def test_the_promise_holds(name, reason, tmp_path):
 def test_each_script_is_listed_and_each_bug_is_documented():
     scripts = {f"{it.parent.name}/{it.stem}" for it in HERE.glob("*/[a-z]*.py")}
     assert scripts == {name.split()[0] for name in CASES}
-    docs = HERE.parents[1] / "docs"
-    page = (docs / "known-issues.md").read_text() + (docs / "promises.md").read_text()
-    reports = {report for case in CASES.values() for report in case["reports"]}
-    assert not {it for it in reports if not re.search(rf"\b{it}\b", page)}
+    page = (HERE.parents[1] / "docs/known-issues.md").read_text().lower()
+    said_to_be_tested = re.findall(r"^- \*\*(.+?)\.\*\*[^†\n]*$", page, re.MULTILINE)
+    reports = {report.lower() for case in CASES.values() for report in case["reports"]}
+    assert reports <= {*said_to_be_tested}

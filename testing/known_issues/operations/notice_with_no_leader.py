@@ -1,0 +1,29 @@
+"""A node that runs part of a job gets SIGTERM while the controllers are paused.
+
+With --control they are not paused.
+"""
+
+import signal
+
+from kit import CONTROL, main, need, send, until
+from lab import Lab
+from support import is_running
+
+
+def case() -> str | None:
+    lab = Lab().up()
+    lab.start_saved_job()
+    paused = [] if CONTROL else need(until(lambda: lab.pids("controller"), 60), "no status")
+    (node,) = need(until(lambda: lab.pids("node", machine="m0"), 60), "m0 is away")
+    before = len(lab.events("sea", "resumed"))
+    send(paused, signal.SIGSTOP)
+    send([node], signal.SIGTERM)
+    until(lambda: not is_running(node), 60)
+    send(paused, signal.SIGCONT)
+    need(until(lambda: not is_running(node), 120), "m0 did not stop")
+    if until(lambda: len(lab.events("sea", "resumed")) > before, 60):
+        return "the job rolled back"
+    return None
+
+
+main(case)

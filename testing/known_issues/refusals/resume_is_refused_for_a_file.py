@@ -1,0 +1,54 @@
+"""A script cannot be resumed from its own export.
+
+Give `updated` for a file that tasks have updated since the export, or `replaced` for an input that
+a program replaces where the export was cut, under plain `python`. With --control the first file is
+put back, and the second script runs under `stencil run`.
+"""
+
+import sys
+from pathlib import Path
+
+from kit import CONTROL, STENCIL, Process, main, need, up, write
+
+IS_UPDATED = "updated" in sys.argv
+MODEL = f"""
+import os, sys
+import numpy as np
+import stencil
+
+def force(u):
+    u += np.loadtxt("rate").sum()
+    if {IS_UPDATED}:
+        np.savetxt("rate", u)
+
+with stencil.Job("sea", workers=1) as job:
+    u = job.grid((1,), (1,)).field("u")
+    for step in job.steps(4):
+        if step == 2:
+            job.wait()
+            if "die" in sys.argv:
+                os._exit(9)
+            if not {IS_UPDATED}:
+                os.system("echo 9 > rate")
+        job.launch(force, stencil.write(u))
+    u.fetch()
+"""
+
+
+def case() -> str | None:
+    cluster, rate = up("--controllers", 1), Path(write("rate", "1\n"))
+    script = write("model.py", MODEL)
+    line = (STENCIL, "run", script, "--") if IS_UPDATED or CONTROL else (sys.executable, script)
+    first = Process(*line, "die").finish()
+    need(first.code == 9, first)
+    cluster.run("export", "sea", "export").checked()
+    exported = rate.read_bytes()
+    (Process(*line).finish() if IS_UPDATED else cluster.run("cancel", "sea")).checked()
+    if CONTROL:
+        rate.write_bytes(exported)
+    cluster.run("resume", "export").checked()
+    found = Process(*line).finish()
+    return f"the resume was refused: {found.errors}" if found.code else None
+
+
+main(case)
