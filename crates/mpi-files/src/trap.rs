@@ -7,6 +7,7 @@
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::fd::RawFd;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
 use libc::{BPF_ABS, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, c_int, c_void};
@@ -16,9 +17,13 @@ use crate::system_call::{Call, unwatched};
 
 const SIGSYS_BIT: u64 = 1 << (libc::SIGSYS - 1);
 
+/// The signals that the last change of the mask blocked. Older versions of `raise` block all.
+static JUST_BLOCKED: AtomicU64 = AtomicU64::new(0);
+
 pub fn install(own_fds: Range<RawFd>) -> Result<()> {
-    crate::descriptors::note_standard_streams();
-    let mut code = filter(own_fds);
+    let sees_status_calls = !crate::identities::are_all_real();
+    crate::SEES_STATUS_CALLS.store(sees_status_calls, Ordering::Relaxed);
+    let mut code = filter(own_fds, sees_status_calls);
     let program = libc::sock_fprog { len: code.len() as u16, filter: code.as_mut_ptr() };
     // Older kernels would otherwise turn off some of the processor's speculation.
     let (operation, flags) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW);
@@ -37,7 +42,7 @@ pub fn install(own_fds: Range<RawFd>) -> Result<()> {
     outcome.context("watching a rank's files needs a kernel that allows seccomp filters")
 }
 
-fn filter(own_fds: Range<RawFd>) -> Vec<libc::sock_filter> {
+fn filter(own_fds: Range<RawFd>, sees_status_calls: bool) -> Vec<libc::sock_filter> {
     let make = |code: u32, k, jt, jf| libc::sock_filter { code: code as u16, jt, jf, k };
     let load = |offset: usize| make(BPF_LD | BPF_ABS, offset as u32, 0, 0);
     let skip = |test, value, if_true, if_false| make(BPF_JMP | test, value, if_true, if_false);
@@ -55,6 +60,11 @@ fn filter(own_fds: Range<RawFd>) -> Vec<libc::sock_filter> {
         let mut tests = Vec::new();
         match effect {
             Effect::Write(fd, _) => tests.extend(allow_own(*fd)),
+            Effect::Status(_) if !sees_status_calls => continue,
+            Effect::Close(fd) => {
+                let (is_above, is_beyond) = (skip(BPF_JGE, first, 0, 1), skip(BPF_JGE, end, 0, 1));
+                tests.extend([load(argument(*fd)), is_above, is_beyond, allow]);
+            }
             Effect::Map => {
                 tests.extend([
                     load(argument(3)),
@@ -95,6 +105,9 @@ extern "C" fn on_signal(_: c_int, details: &libc::siginfo_t, context: *mut c_voi
             (libc::SYS_rt_sigprocmask, _) => {
                 set_mask(call, &mut *(&raw mut context.uc_sigmask).cast())
             }
+            (libc::SYS_kill | libc::SYS_tkill | libc::SYS_tgkill, _) => {
+                send_signal(call, *(&raw const context.uc_sigmask).cast())
+            }
             (libc::SYS_rt_sigaction, _) => set_action(call),
             (_, Ok(mut recorder)) => calls::make(call, recorder.as_mut()).unwrap_or_else(|error| {
                 // A closed gate makes any step fail, and is the better explanation.
@@ -126,7 +139,25 @@ unsafe fn set_mask(call: Call, mask: &mut u64) -> isize {
             *old = before;
         }
     }
+    JUST_BLOCKED.store(*mask & !before, Ordering::Relaxed);
     0
+}
+
+/// A handler may raise its signal again, which then came from outside, and is blocked meanwhile.
+unsafe fn send_signal(mut call: Call, mask: u64) -> isize {
+    let signal = call.arguments[if call.number == libc::SYS_tgkill { 2 } else { 1 }] as c_int;
+    // Under other libraries a rank has a process group of its own. Here that holds its worker.
+    if call.number == libc::SYS_kill && call.arguments[0] as c_int == 0 {
+        call.arguments[0] = std::process::id() as usize;
+    }
+    if call.arguments[0] as u32 == std::process::id()
+        && crate::KILLS.contains(&signal)
+        && (mask & !JUST_BLOCKED.load(Ordering::Relaxed)) >> (signal - 1) & 1 == 0
+    {
+        crate::ON_OWN_KILL.get().inspect(|tell| tell(signal));
+    }
+    // SAFETY: it takes no pointer.
+    unsafe { call.make() }
 }
 
 /// Sets a handler, but lets none block `SIGSYS` or replace this module's.
