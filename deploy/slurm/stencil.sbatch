@@ -346,23 +346,24 @@ watch_for_preemption() {
     kill -USR1 $$
 }
 
-# Asks for an export of the job with this name. The next argument lists all jobs, and the rest are options.
-request_export() {
+# Prints where the job with this name is exported, after noting what a resume must know. `$2` lists all jobs.
+prepare_export() {
     local folder=$other_jobs/$1
     [[ $1 != "$STENCIL_JOB" ]] || folder=$restart
     mkdir -p "$notes" || return 1
     grep -qsxF -- "$line" "$notes/commands" || echo "$line" >>"$notes/commands" || return 1
     [[ $2 != *"$FINISHED"* ]] || touch "$notes/after-a-finished-job" || return 1
     sync "$notes"/* "$notes" || return 1
-    "$STENCIL" export "$1" "$folder" "${@:3}"
+    echo "$folder"
 }
 
 export_periodically() {
-    local name jobs asked=' '
+    local name jobs folder asked=' '
     while :; do
         jobs=$("$STENCIL" jobs --json) || true
         for name in $(unfinished <<<"$jobs" | names); do
-            if [[ $asked != *" $name "* ]] && request_export "$name" "$jobs" --every "$1"; then asked+="$name "; fi
+            [[ $asked != *" $name "* ]] && folder=$(prepare_export "$name" "$jobs") || continue
+            if "$STENCIL" export "$name" "$folder" --every "$1"; then asked+="$name "; fi
         done
         sleep 5
     done >/dev/null 2>&1
@@ -372,7 +373,7 @@ export_periodically() {
 export_job() {
     local key=export-$SLURM_JOB_ID-$RANDOM$RANDOM code
     for _ in {1..20}; do
-        request_export "$@" --key "$key" 2>&1 && return 0
+        "$STENCIL" export "$@" --key "$key" >&2 && return 0
         code=$?
         ((code == 4)) || break
     done
@@ -384,10 +385,11 @@ current_jobs() { "$STENCIL" status --json | grep '"leader":true' >/dev/null && "
 
 # Exports each job that has not finished or been cancelled. Fails if the stores may still hold work.
 export_work() {
-    local jobs name answer unsafe=()
+    local jobs name folder answer unsafe=()
     jobs=$(current_jobs) || return 1
     for name in $(unfinished <<<"$jobs" | names | sort -u); do
-        if answer=$(export_job "$name" "$jobs"); then
+        folder=$(prepare_export "$name" "$jobs") || return 1
+        if answer=$(export_job "$name" "$folder" 2>&1); then
             is_exported=1
         else
             # An export also fails if the job finishes meanwhile.
