@@ -1,11 +1,15 @@
 //! Writes files that appear whole or not at all, and outlive a power cut.
 
+use std::collections::BTreeSet;
 use std::fs::{File, OpenOptions};
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 use tempfile::{Builder, NamedTempFile};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A file that is written beside its target, and then takes that name. It is removed if it is dropped.
 pub struct Draft {
@@ -72,6 +76,48 @@ fn folder_of(target: &Path) -> &Path {
 /// Makes the names in a folder durable.
 pub fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
+}
+
+/// Makes durable what is at each of these absolute paths, and its name, or else that nothing is there.
+pub fn sync_changes<'a>(paths: impl IntoIterator<Item = &'a Path>) -> io::Result<()> {
+    let with_folders = BTreeSet::from_iter(paths.into_iter().flat_map(|it| it.ancestors().take(2)));
+    with_folders.into_iter().rev().try_for_each(sync_if_stored)
+}
+
+/// Makes a file's contents durable, or a folder's. Anything else has none, and is left alone.
+pub fn sync_if_stored(path: &Path) -> io::Result<()> {
+    if path.symlink_metadata().is_ok_and(|it| !it.is_file() && !it.is_dir()) {
+        return Ok(());
+    }
+    let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK;
+    let open = |it: &Path| rustix::fs::open(it, flags, Mode::empty());
+    let outcome = match open(path) {
+        // One that cannot be read is reached only with the rest of its file system.
+        Err(Errno::ACCESS) => {
+            path.ancestors().find_map(|it| open(it).ok()).map_or(Ok(()), rustix::fs::syncfs)
+        }
+        opened => opened.and_then(|it| rustix::io::retry_on_intr(|| rustix::fs::fsync(&it))),
+    };
+    match outcome {
+        // Nothing is there, or its file system has nothing to sync.
+        Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP | Errno::NAMETOOLONG) => Ok(()),
+        Err(Errno::INVAL | Errno::NOTSUP) => Ok(()),
+        outcome => Ok(outcome?),
+    }
+}
+
+/// A record with its length before it, and its checksum after it.
+pub fn seal(record: &[u8]) -> Vec<u8> {
+    [&(record.len() as u32).to_le_bytes()[..], record, &xxh3_64(record).to_le_bytes()].concat()
+}
+
+/// Takes a [sealed](seal) record from the front of `bytes`, if a whole one is there.
+pub fn unseal<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let (len, rest) = bytes.split_first_chunk()?;
+    let (record, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    *bytes = rest;
+    (u64::from_le_bytes(*checksum) == xxh3_64(record)).then_some(record)
 }
 
 #[cfg(test)]

@@ -55,6 +55,9 @@ impl Role {
     }
 }
 
+/// The environment variable that holds a worker's name, in it and in its programs.
+const WORKER: &str = "STENCIL_WORKER";
+
 /// Loads built-in, native and Python kernels.
 pub struct Loader {
     builtins: Registry,
@@ -146,6 +149,10 @@ impl KernelLoader for Loader {
 
     fn survives_rollback(&self, attempt: u32) -> bool {
         self.files.survives_rollback(attempt)
+    }
+
+    fn begin_attempt(&self, attempt: u32, undoing: &stencil_model::files::Undoing) {
+        self.files.begin_attempt(attempt, undoing);
     }
 
     fn forget(&self, job: u64) {

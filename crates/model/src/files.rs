@@ -1,6 +1,6 @@
 //! What tasks have done with files, as workers report it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -103,6 +103,36 @@ pub struct FileUse {
     pub left: Option<Version>,
     /// The key of the set-up call that used it, if the task's own kernel did not.
     pub set_up: Option<u64>,
+    /// What was there before, if a rollback would undo the task's changes.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    pub prior: Option<Prior>,
+}
+
+/// How a path stood before a task, which shows whether a rollback has put it back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prior {
+    /// So many of the path's first bytes name the folder in which the job keeps its notes of it.
+    pub store_at: u32,
+    /// Equal for tasks that must see the same file, as those on two machines' own disks need not.
+    /// There is none for a file that can also be changed under another name.
+    pub view: Option<u64>,
+    /// What was there, unless the task replaced it unseen.
+    pub version: Option<Version>,
+    /// Whether an earlier attempt's notes were found in that folder.
+    pub has_found_notes: bool,
+    /// Whether later steps, whose notes are gone, may have changed it.
+    pub may_be_ahead: bool,
+    /// Whether it is a log that a rollback could not cut back.
+    pub has_repeats: bool,
+}
+
+/// What an attempt must know to undo its predecessors' changes to files.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Undoing {
+    /// The folders in which the job is known to keep notes of changes.
+    pub folders: BTreeSet<String>,
+    /// The files that its script has open.
+    pub held: Vec<String>,
 }
 
 impl FileUse {
@@ -184,9 +214,13 @@ pub struct Lineage {
     pub job: u64,
     /// Grows with each rollback.
     pub attempt: u32,
+    /// When that attempt began. A cluster that is put back from a copy uses its numbers again.
+    pub began_ms: u64,
     /// Which run of a launch it belongs to.
     pub serial: Serial,
     /// No block that begins before this place in the job's record is ever run again.
+    pub oldest: u64,
+    /// The place to which a rollback returns. It is later if that checkpoint is provisional.
     pub saved: u64,
     /// The place in the record of the last checkpoint before the task, whether saved or pending.
     pub checkpoint: u64,
@@ -211,6 +245,7 @@ mod tests {
             change,
             left: None,
             set_up: None,
+            prior: None,
         }
     }
 

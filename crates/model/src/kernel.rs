@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use crate::files::{FileUse, Lineage};
+use crate::files::{FileUse, Lineage, Undoing};
 use crate::resident::{Peers, Resident};
 use crate::{
     Accumulator, Buffer, FieldId, Halo, Iteration, KernelError, KernelSource, KernelSpec, Launch,
@@ -255,6 +255,9 @@ pub trait KernelLoader: Send + Sync {
     fn survives_rollback(&self, _attempt: u32) -> bool {
         true
     }
+
+    /// Says what the first task of this attempt must undo.
+    fn begin_attempt(&self, _attempt: u32, _undoing: &Undoing) {}
 
     /// Deletes what was kept in case the tasks of this [job](Lineage::job) were run again.
     fn forget(&self, _job: u64) {}

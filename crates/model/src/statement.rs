@@ -58,6 +58,8 @@ pub enum FileNote {
     Outdated(String),
     /// Its next change of this path keeps the old bytes. A resumed driver says which those were.
     InPlace { path: String, base: Option<Version> },
+    /// It has these files open now, so a rollback must not put others in their place.
+    Held(Vec<String>),
 }
 
 /// How a driver has used a path. A change has the version that later tasks must find, if it is known.

@@ -2,6 +2,7 @@
 // and to find those that a task leaves open.
 #include "internal.h"
 
+#include <stdio_ext.h>
 #include <sys/mman.h>
 #include <sys/uio.h>
 
@@ -105,9 +106,66 @@ static bool may_read(int file) {
     return true;
 }
 
+// A Fortran unit that goes back is no log after all.
+static void stop_appending(int file, struct descriptor *it) {
+    syscall(SYS_fcntl, file, F_SETFL, syscall(SYS_fcntl, file, F_GETFL) & ~O_APPEND);
+    it->is_fortran_log = false;
+    it->state = UNWRITTEN;
+}
+
+// Makes a log's descriptor lead to the file at `path`.
+static void divert(int file, struct descriptor *it, const char *path) {
+    struct stat status;
+    if (!reopen(file, it, path) || syscall(SYS_fstat, file, &status)) return;
+    it->device = status.st_dev;
+    it->inode = status.st_ino;
+}
+
+// Lets the observer note where a log ends, before a task first adds to it.
+__attribute__((noinline)) static void announce(int file, struct descriptor *it) {
+    static const char deleted[] = " (deleted)";
+    struct path path;
+    if (!observer_address() || it->owner != current_owner() || !path_of_descriptor(file, &path))
+        return;
+    int saved = errno;
+    size_t length = strlen(path.text), ending = sizeof deleted - 1;
+    if (!is_current(file, it)) {
+        // A file with no name that can be read is someone's work file.
+        bool is_write_only = (syscall(SYS_fcntl, file, F_GETFL) & O_ACCMODE) == O_WRONLY;
+        if (!is_write_only && !it->is_fortran_log) return;
+        if (length < ending || strcmp(path.text + length - ending, deleted)) return;
+        path.text[length - ending] = 0;
+    }
+    // The C library's own writes pass no replacement.
+    if (it->is_reported && syscall(SYS_lseek, file, 0L, SEEK_CUR) != it->reported_offset &&
+        it->stream)
+        tell(HELD_LOG, path.text);
+    bool may_add = may_add_to(path.text);
+    if (!is_borrowing_memory()) {
+        it->is_announced = true;
+        // A rollback may have replaced a log that was opened as its kernel was loaded.
+        if (!may_add || !is_current(file, it)) divert(file, it, may_add ? path.text : "/dev/null");
+    }
+    errno = saved;
+}
+
 static bool may_write(int file) {
     struct descriptor *it = find(file);
+    if (it && it->state == LOG && !it->is_announced) {
+        // gfortran does not seek to where it believes that a descriptor is, as after a `rewind`.
+        bool has_gone_back = it->is_fortran_log && !it->has_written &&
+                             syscall(SYS_lseek, file, 0L, SEEK_CUR) < it->first_length;
+        it->has_written = true;
+        (has_gone_back ? stop_appending : announce)(file, it);
+    }
     return !it || it->state != UNWRITTEN || note_update(file, it);
+}
+
+static void before_flush(FILE *stream) {
+    int saved = errno, file = stream ? fileno(stream) : -1;
+    struct descriptor *it = find(file);
+    if (it && it->state == LOG && __fpending(stream)) may_write(file);
+    errno = saved;
 }
 
 static bool may_use(int file) { return may_read(file) && may_write(file); }
@@ -134,15 +192,11 @@ COPIER(copy_file_range, (from, start, file, at, length, flags), int from, off_t 
 COPIER(splice, (from, start, file, at, length, flags), int from, off_t *start, int file, off_t *at,
        size_t length, unsigned flags)
 
-// A Fortran unit that goes back is no log after all.
 static void note_seek(int file, off_t offset, int origin) {
     struct descriptor *it = find(file);
     if (!it || !it->is_fortran_log || (origin != SEEK_SET && offset >= 0)) return;
     off_t now = syscall(SYS_lseek, file, 0L, SEEK_CUR);
-    if (offset >= now && offset >= it->first_length) return;
-    syscall(SYS_fcntl, file, F_SETFL, syscall(SYS_fcntl, file, F_GETFL) & ~O_APPEND);
-    it->is_fortran_log = false;
-    it->state = UNWRITTEN;
+    if (offset < now || offset < it->first_length) stop_appending(file, it);
 }
 
 __attribute__((noinline)) static bool may_map(int file) {
@@ -245,7 +299,13 @@ REPLACE(int, close, int file) {
     return ORIGINAL(close)(file);
 }
 
+REPLACE(int, fflush, FILE *stream) {
+    before_flush(stream);
+    return ORIGINAL(fflush)(stream);
+}
+
 REPLACE(int, fclose, FILE *stream) {
+    before_flush(stream);
     int saved = errno;
     forget(fileno(stream));
     errno = saved;
@@ -267,8 +327,9 @@ EXPORT void stencil_paths_report_open_files(void) {
     for (int file = 0; file < tracked_end; file++) {
         struct descriptor *it = find(file);
         if (!it || it->owner != current_owner() || !is_current(file, it)) continue;
-        if (it->stream) fflush(it->stream);
+        if (it->stream) replaced_fflush(it->stream);
         if (it->flush_units) it->flush_units(NULL);
+        it->is_announced = false;
         // A unit that is unwritten even now is an input. Anything else may hide a buffer.
         if (it->state == UNWRITTEN && it->flush_units) continue;
         struct path path;

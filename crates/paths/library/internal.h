@@ -51,6 +51,8 @@ enum kind {
     LIST = 'i',
     READ = 'r',
     RUN = 'x',
+    ADJUST = 'p',
+    ADJUST_LINK = 'q',
     UPDATE = 'u',
     APPEND = 'a',
     EMPTY = 'e',
@@ -65,6 +67,7 @@ enum kind {
     CHILD = 'F',
     HELD = 'H',
     HELD_LOG = 'L',
+    ADDING = 'A',
     MAPPED = 'M',
     MESSAGE = 'C',
 };
@@ -92,6 +95,8 @@ bool is_borrowing_memory(void);
 bool note(enum kind kind, int folder, const char **path, struct path *room);
 // Tells the observer something, and returns whether it has heard.
 bool tell(enum kind kind, const char *text);
+// Tells it that a log is about to be added to, and returns whether that may go on.
+bool may_add_to(const char *path);
 bool path_of_descriptor(int file, struct path *path);
 bool exists(int folder, const char *path);
 
@@ -112,6 +117,9 @@ struct descriptor {
     // Whether it may be read, but the observer has not been told so yet.
     bool is_unread;
     bool is_reported;
+    // Whether the observer knows that the running task adds to this log.
+    bool is_announced;
+    bool has_written;
     uint64_t owner, opening;
     dev_t device;
     ino_t inode;

@@ -57,18 +57,40 @@ AT(char *, NULL, LOOK, AT_FDCWD, __realpath_chk, (path, text, size), const char 
    size_t size)
 AT(char *, NULL, LOOK, AT_FDCWD, canonicalize_file_name, (path), const char *path)
 
-// Permissions, times and attributes are no part of a version, so changing them counts as a look.
-PLAIN(LOOK, chmod, (path, mode), const char *path, mode_t mode)
-IN_FOLDER(LOOK, fchmodat, (folder, path, mode, flags), int folder, const char *path, mode_t mode,
-          int flags)
-PLAIN(LOOK, chown, (path, user, group), const char *path, uid_t user, gid_t group)
-IN_FOLDER(LOOK_BY(flags), fchownat, (folder, path, user, group, flags), int folder,
+#define ADJUST_BY(flags) (flags & AT_SYMLINK_NOFOLLOW ? ADJUST_LINK : ADJUST)
+PLAIN(ADJUST, chmod, (path, mode), const char *path, mode_t mode)
+IN_FOLDER(ADJUST_BY(flags), fchmodat, (folder, path, mode, flags), int folder, const char *path,
+          mode_t mode, int flags)
+PLAIN(ADJUST, chown, (path, user, group), const char *path, uid_t user, gid_t group)
+IN_FOLDER(ADJUST_BY(flags), fchownat, (folder, path, user, group, flags), int folder,
           const char *path, uid_t user, gid_t group, int flags)
-PLAIN(LOOK, utime, (path, times), const char *path, const void *times)
-PLAIN(LOOK, utimes, (path, times), const char *path, const void *times)
-IN_FOLDER(LOOK_BY(flags), utimensat, (folder, path, times, flags), int folder, const char *path,
+PLAIN(ADJUST, utime, (path, times), const char *path, const void *times)
+PLAIN(ADJUST, utimes, (path, times), const char *path, const void *times)
+IN_FOLDER(ADJUST_BY(flags), utimensat, (folder, path, times, flags), int folder, const char *path,
           const void *times, int flags)
 
+// Finds the path by which a worker's task must adjust an open file, if that has one.
+static bool is_adjusted_by_name(int file, struct path *path) {
+    const char *address = observer_address();
+    struct stat status;
+    return address && strstr(address, "-required") && !syscall(SYS_fstat, file, &status) &&
+           status.st_nlink && (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode)) &&
+           path_of_descriptor(file, path) && exists(AT_FDCWD, path->text);
+}
+
+REPLACE(int, fchmod, int file, mode_t mode) {
+    struct path path;
+    if (!is_adjusted_by_name(file, &path)) return ORIGINAL(fchmod)(file, mode);
+    return replaced_chmod(path.text, mode);
+}
+
+REPLACE(int, futimens, int file, const void *times) {
+    struct path path;
+    if (!is_adjusted_by_name(file, &path)) return ORIGINAL(futimens)(file, times);
+    return replaced_utimensat(AT_FDCWD, path.text, times, 0);
+}
+
+// Extended attributes are no part of a version, so setting one counts as a look.
 #define ATTRIBUTES(prefix, kind)                                                                  \
     AT(ssize_t, -1, kind, AT_FDCWD, prefix##getxattr, (path, key, value, size), const char *path, \
        const char *key, void *value, size_t size)                                                 \

@@ -119,6 +119,12 @@ static bool is_plainly_exempt(const char *path) {
            (*path == '/' && strstr(path, "/lib/python3"));
 }
 
+// A program may outlive its observer, unless the address says otherwise.
+static bool is_allowed(int error, const char *address) {
+    bool is_lost = error == ECONNREFUSED || error == ECONNRESET || error == EPIPE;
+    return !error || (is_lost && !strstr(address, "-required"));
+}
+
 bool note(enum kind kind, int folder, const char **path, struct path *room) {
     const char *name = *path, *address = observer_address();
     if (!address || !name || !*name || (kind != RUN && is_plainly_exempt(name)))
@@ -137,9 +143,7 @@ bool note(enum kind kind, int folder, const char **path, struct path *room) {
     *other.text = 0;
     int error = exchange(parts, 4, &other);
     if (*other.text) *path = strcpy(room->text, other.text);
-    // A program may outlive its observer, unless the address says otherwise.
-    bool is_lost = error == ECONNREFUSED || error == ECONNRESET || error == EPIPE;
-    bool may_go_on = !error || (is_lost && !strstr(address, "-required"));
+    bool may_go_on = is_allowed(error, address);
     errno = may_go_on ? saved : error;
     return may_go_on;
 }
@@ -153,6 +157,12 @@ static int send_text(enum kind kind, const char *text, size_t length) {
 }
 
 bool tell(enum kind kind, const char *text) { return !send_text(kind, text, strlen(text)); }
+
+bool may_add_to(const char *path) {
+    int error = send_text(ADDING, path, strlen(path));
+    // A process that has no descriptor left for the question must not lose its lines.
+    return error == EMFILE || error == ENFILE || is_allowed(error, observer_address());
+}
 
 struct thread_start {
     void *(*function)(void *);

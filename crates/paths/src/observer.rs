@@ -25,7 +25,8 @@ pub trait Handler: Send + 'static {
     /// Answers a call whose path is not [exempt](is_exempt). No program is exempt.
     fn on_call(&mut self, call: &Call) -> Answer;
 
-    /// Hears a notice from the process `pid`. The result matters only for a [`Notice::Message`].
+    /// Hears a notice from the process `pid`. The result matters only for a [`Notice::Message`]
+    /// and a [`Notice::Adding`].
     fn on_notice(&mut self, _notice: Notice<'_>, _pid: u32) -> bool {
         false
     }
@@ -133,6 +134,7 @@ fn answer(connection: &OwnedFd, room: &mut [u8], handler: &mut dyn Handler) -> i
         }
         Some(Message::Notice(notice)) => match (handler.on_notice(notice, pid), notice) {
             (false, Notice::Message(_)) => Answer::Deny(Errno::NOMSG.raw_os_error()),
+            (true, Notice::Adding(_)) => Answer::Deny(Errno::CANCELED.raw_os_error()),
             _ => Answer::Proceed,
         },
         None => Answer::Proceed,

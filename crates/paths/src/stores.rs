@@ -9,11 +9,17 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_128;
 
 /// The place for a store called `name`: the outermost folder around `folder`, on the same file
-/// system, to which the user can write.
+/// system, to which the user can write. A store that exists already keeps its place, whatever has
+/// become of those permissions.
 pub fn outermost(folder: &Path, name: &str) -> Option<PathBuf> {
     let existing = folder.ancestors().filter_map(|it| Some((it, it.metadata().ok()?.dev())));
     let device = existing.clone().next()?.1;
     let alike = Vec::from_iter(existing.take_while(|it| it.1 == device).map(|it| it.0));
+    if let Some(store) =
+        alike.iter().map(|it| it.join(name)).find(|it| it.exists() && is_trusted(it))
+    {
+        return Some(store);
+    }
     let candidates = alike.iter().rev().filter(|it| it.parent().is_some() || alike.len() == 1);
     candidates
         .filter(|it| rustix::fs::access(**it, rustix::fs::Access::WRITE_OK).is_ok())

@@ -20,6 +20,8 @@ pub enum Access {
     Read,
     /// It starts a program.
     Run,
+    /// It sets permissions, times or an owner. Those are no part of a version.
+    Adjust,
     /// It may change a file in place.
     Update,
     /// It opens a log: a file to which it only adds.
@@ -97,6 +99,9 @@ pub enum Notice<'a> {
     Held(&'a Path),
     /// A log is still open, and is new or has been added to since the last such notice.
     HeldLog(&'a Path),
+    /// An open log is about to be added to, for the first time since that notice or its opening. If
+    /// the answer is true, all that its descriptor is given from now on is dropped.
+    Adding(&'a Path),
     /// A file is about to be mapped so that writes to memory change it.
     Mapped(&'a Path),
     /// A relative path is used in a working directory under `/proc`, where nothing can be found.
@@ -134,6 +139,7 @@ impl<'a> Message<'a> {
             b'F' => Notice::Child(str::from_utf8(text).ok()?.parse().ok()?),
             b'H' => Notice::Held(as_path(text)),
             b'L' => Notice::HeldLog(as_path(text)),
+            b'A' => Notice::Adding(as_path(text)),
             b'M' => Notice::Mapped(as_path(text)),
             b'C' => Notice::Message(text),
             _ => return RawCall::decode(kind, text).map(Self::Call),
@@ -149,6 +155,8 @@ impl<'a> RawCall<'a> {
             b'i' => (Access::List, true),
             b'r' => (Access::Read, true),
             b'x' => (Access::Run, true),
+            b'p' => (Access::Adjust, true),
+            b'q' => (Access::Adjust, false),
             b'u' => (Access::Update, true),
             b'a' => (Access::Append, true),
             b'e' => (Access::Replace, true),

@@ -142,7 +142,7 @@ impl Uses {
             Access::List => FileAccess::Look,
             Access::MoveAway | Access::Remove => FileAccess::Remove,
             _ if call.path.is_dir() && !call.path.is_symlink() => return Answer::Proceed,
-            Access::Look => FileAccess::Look,
+            Access::Look | Access::Adjust => FileAccess::Look,
             Access::Read | Access::Run => FileAccess::Read,
             Access::Update => FileAccess::Update,
             Access::Append | Access::MakeFolder => FileAccess::Add,

@@ -711,6 +711,18 @@ impl Job {
         self.call_if_free(|job| job.before_file_use(path, access))
     }
 
+    fn save_changes(&self) -> PyResult<()> {
+        self.call_if_free(|job| match job.save_changes() {
+            // It runs no more tasks, and its own next call says why.
+            Err(client::Error::Failed(_)) => Ok(()),
+            outcome => outcome,
+        })
+    }
+
+    fn has_readers(&self) -> PyResult<bool> {
+        self.call(|job| Ok(job.has_readers()))
+    }
+
     fn before_compiled_code(&self) -> PyResult<()> {
         self.call_if_free(client::Job::before_compiled_code)
     }

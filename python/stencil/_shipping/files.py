@@ -106,6 +106,14 @@ def review_programs() -> None:
         _children_before = None
 
 
+def save_other_jobs(job: _native.Job, is_first: bool) -> None:
+    """Call it before a launch that may read files, which another job's rollback could put back."""
+    if len(_jobs) > 1 and job in _jobs and (is_first or job.has_readers()):
+        for other in _driven_here():
+            if other is not job:
+                other.save_changes()
+
+
 def note_output(job: _native.Job, given: str, names: Callable[[str], bool] | None = None) -> None:
     """Call it before `job` writes an output there, or in files beside it with these `names`."""
     if path := _files.resolve(given, True):

@@ -33,16 +33,17 @@ fn create_folder(path: &Path) -> io::Result<()> {
 
 /// A file is lost with any folder above it whose own name is not durable.
 pub(crate) fn sync_parents(path: &Path) -> io::Result<()> {
-    for parent in path.ancestors().skip(1) {
-        // One that we may not open or sync is not one that we have just changed.
-        match File::open(parent).and_then(|parent| parent.sync_all()) {
-            Err(error) if error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()) => {
-                return Err(error);
-            }
-            _ => {}
-        }
-    }
-    Ok(())
+    let sync = |parent| File::open(parent).and_then(|parent| parent.sync_all());
+    path.ancestors().skip(1).try_for_each(|parent| unless_untouched(sync(parent)))
+}
+
+/// A folder that we may not open or sync is not one that we have just changed.
+fn unless_untouched(synced: io::Result<()>) -> io::Result<()> {
+    use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
+    synced.or_else(|error| match error.kind() {
+        PermissionDenied | ReadOnlyFilesystem | InvalidInput | Unsupported => Ok(()),
+        _ => Err(error),
+    })
 }
 
 impl Disk for Folder {

@@ -53,6 +53,7 @@ fn let_a_task_use_a_file(world: &mut World, driver: &mut Driver, change: Option<
         change,
         left: None,
         set_up: None,
+        prior: None,
     };
     let op = Op::Attempt { job: JobId(0), attempt, op: AttemptOp::Files(block + 1, vec![used]) };
     world.apply_unproposed(Command { time_ms: world.now_ms, incarnation: <_>::default(), op });

@@ -8,20 +8,40 @@ use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
+use stencil_durable::{seal, sync_if_stored, unseal};
 use stencil_model::Serial;
-use stencil_paths::Gate;
+use stencil_model::files::Version;
+use stencil_paths::{Gate, Versions};
 use tempfile::NamedTempFile;
+
+use super::refusal::refusal;
+
+/// Set in the length of a sealed trailer. The copies of clusters of format 3 have plain ones.
+pub const IS_SEALED: u16 = 1 << 15;
 
 #[derive(Serialize, Deserialize)]
 pub enum Original {
     Absent,
-    Folder { mode: u32 },
+    Folder {
+        mode: u32,
+    },
     Link(OsString),
-    File { len: u64, mode: u32, inode: u64, modified: SystemTime },
+    File {
+        len: u64,
+        mode: u32,
+        inode: u64,
+        modified: SystemTime,
+    },
+    /// Only those of a file or a folder. It has no time if the task had written to it already.
+    Attributes {
+        mode: u32,
+        len: u64,
+        modified: Option<SystemTime>,
+    },
 }
 
-/// A copy ends with this, and then with this one's length in two bytes. A file's contents come
-/// first, so that a file system can share their blocks.
+/// A copy ends with this and the hash of its contents, sealed, and then with their length in two
+/// bytes. A file's contents come first, so that a file system can share their blocks.
 #[derive(Serialize, Deserialize)]
 pub struct Trailer {
     pub path: OsString,
@@ -33,6 +53,7 @@ pub struct Trailer {
 pub struct Copy {
     pub place: PathBuf,
     pub trailer: Trailer,
+    contents: Option<Version>,
 }
 
 impl Copy {
@@ -50,34 +71,51 @@ impl Copy {
                 Original::File { len, mode: it.mode(), inode: it.ino(), modified: it.modified()? }
             }
         };
-        let trailer = Trailer { path: path.into(), serial, original };
-        let bytes = postcard::to_stdvec(&trailer).map_err(io::Error::other)?;
-        draft.write_all(&[&bytes[..], &(bytes.len() as u16).to_le_bytes()].concat())?;
-        if matches!(trailer.original, Original::File { .. }) {
-            draft.as_file().sync_data()?;
-        }
-        publish(draft, place)
+        Self::finish(draft, &Trailer { path: path.into(), serial, original }, place)
     }
 
-    /// Finds the copy at `place`. A loss of power can empty one that holds no file.
+    /// Ends a `draft` that holds the contents, if any, and gives it its `place`, durably.
+    pub fn finish(mut draft: NamedTempFile, trailer: &Trailer, place: &Path) -> io::Result<bool> {
+        let contents = Versions::hash(draft.reopen()?)?;
+        let bytes = seal(&postcard::to_stdvec(&(trailer, contents)).map_err(io::Error::other)?);
+        draft.write_all(&[&bytes[..], &(bytes.len() as u16 | IS_SEALED).to_le_bytes()].concat())?;
+        draft.as_file().sync_data()?;
+        let is_made = publish(draft, place)?;
+        place.parent().map_or(Ok(()), sync_if_stored).map(|()| is_made)
+    }
+
+    /// Finds the copy at `place`.
     pub fn open(place: PathBuf) -> io::Result<Option<Self>> {
         let file = match File::open(&place) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             file => file?,
         };
-        let Some(end) = file.metadata()?.len().checked_sub(2) else { return Ok(None) };
+        let end = file.metadata()?.len().checked_sub(2).ok_or_else(|| damaged(&place))?;
         let mut len = [0; 2];
         file.read_exact_at(&mut len, end)?;
-        let mut bytes = vec![0; u16::from_le_bytes(len).into()];
-        let damaged = || io::Error::other(format!("its copy `{}` is damaged", place.display()));
-        let start = end.checked_sub(bytes.len() as u64).ok_or_else(damaged)?;
+        let len = u16::from_le_bytes(len);
+        let mut bytes = vec![0; (len & !IS_SEALED).into()];
+        let start = end.checked_sub(bytes.len() as u64).ok_or_else(|| damaged(&place))?;
         file.read_exact_at(&mut bytes, start)?;
-        let is_whole = |it: &Trailer| match it.original {
+        let read = if len & IS_SEALED == 0 {
+            postcard::from_bytes(&bytes).ok().map(|trailer| (trailer, None))
+        } else {
+            let read = unseal(&mut &bytes[..]).and_then(|it| postcard::from_bytes(it).ok());
+            read.map(|(trailer, contents)| (trailer, Some(contents)))
+        };
+        let is_whole = |(it, _): &(Trailer, _)| match it.original {
             Original::File { len, .. } => len == start,
             _ => start == 0,
         };
-        let trailer = postcard::from_bytes(&bytes).ok().filter(is_whole);
-        Ok(Some(Self { trailer: trailer.ok_or_else(damaged)?, place }))
+        let (trailer, contents) = read.filter(is_whole).ok_or_else(|| damaged(&place))?;
+        Ok(Some(Self { place, trailer, contents }))
+    }
+
+    /// Fails unless its contents are those that were copied.
+    pub fn verify(&self) -> io::Result<()> {
+        let Some(contents) = self.contents else { return Ok(()) };
+        let kept = File::open(&self.place)?.take(contents.file_len().unwrap_or(0));
+        if Versions::hash(kept)? == contents { Ok(()) } else { Err(damaged(&self.place)) }
     }
 
     /// Gives the copy at `place` the time of its file as a task has left it, or none while a task
@@ -126,10 +164,8 @@ impl Copy {
         }
         // Only an owner may set permissions, or the time by which a huge file is known.
         match *original {
-            Original::Absent => Ok(()),
-            Original::Folder { mode } => gate
-                .make_folders(real, 0o777)
-                .map(|()| _ = fs::set_permissions(path, Permissions::from_mode(mode))),
+            Original::Absent | Original::Attributes { .. } => Ok(()),
+            Original::Folder { .. } => gate.make_folders(real, 0o700),
             Original::Link(ref target) => symlink(target, path),
             Original::File { len, mode, modified, .. } => {
                 let fill = |mut file: &File| {
@@ -141,12 +177,26 @@ impl Copy {
                 if is_reused || path.is_dir() {
                     return fill(&File::create(path)?);
                 }
-                let draft = NamedTempFile::with_prefix_in(".stencil-draft-", gate.to(folder))?;
+                let draft = draft_beside(path)?;
                 fill(draft.as_file())?;
                 publish(draft, path).map(drop)
             }
         }
     }
+}
+
+/// A file that is to take the place of `path`. Its name makes it exempt.
+pub fn draft_beside(path: &Path) -> io::Result<NamedTempFile> {
+    NamedTempFile::with_prefix_in(".stencil-draft-", path.parent().unwrap_or(path))
+}
+
+/// The refusal of a rollback that needs the note at `place`.
+pub fn damaged(place: &Path) -> io::Error {
+    refusal(format!(
+        "a rollback needs `{}` to put a task's file back, but that is damaged; put the file back as \
+         it was at the checkpoint, delete that copy, and use `stencil retry`, or start the job again",
+        place.display()
+    ))
 }
 
 pub fn is_writable(path: &Path) -> bool {
@@ -155,7 +205,7 @@ pub fn is_writable(path: &Path) -> bool {
 
 /// The refusal of a file that cannot be replaced by a copy, for the reason `why`.
 pub fn unfenceable(path: &Path, why: &str) -> io::Error {
-    super::refusal::refusal(format!(
+    refusal(format!(
         "it changes `{}` in place, but that file {why}, so a rollback cannot take it from a lost \
          worker that still has it open; use a copy of the file, in a folder that you can write",
         path.display()

@@ -2,19 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use stencil_model::files::{FileChange, FileUse, Lineage, Version};
+use stencil_model::files::{FileChange, FileUse, Lineage, Prior, Undoing, Version};
 use stencil_model::{PartitionId, Task};
 use stencil_paths::{Access, Answer, Versions};
 
 use super::copy::is_writable;
 use super::fence::AttemptCheck;
 use super::overlay::Originals;
-use super::undo::Undo;
+use super::rollback::is_folder;
+use super::spans::OpenSpan;
+use super::stores;
+use super::undo::{self, Undo};
 
 /// What a process's threads share about one job's files.
 #[derive(Default)]
@@ -27,13 +31,26 @@ pub struct JobFiles {
     has_changes_to_undo: AtomicBool,
     /// The latest attempt for which a rollback has kept the job's kernels.
     kept_for: Mutex<Option<u32>>,
+    /// Whether a rollback has given the job other kernels instead.
+    is_replaced: AtomicBool,
+    undo: Arc<undo::Shared>,
+    /// One more than the attempt whose tasks must first undo the changes of earlier ones, or zero.
+    unrestored: AtomicU64,
 }
 
 impl JobFiles {
+    pub fn begin_attempt(&self, attempt: u32, undoing: &Undoing) {
+        self.undo.undoing.lock().clone_from(undoing);
+        if !undoing.folders.is_empty() {
+            self.unrestored.store(u64::from(attempt) + 1, Relaxed);
+        }
+    }
+
     /// Whether the job's kernels can serve this next attempt, as they then will.
     pub fn survives_rollback(&self, attempt: u32) -> bool {
         let mut kept_for = self.kept_for.lock();
         *kept_for = (!self.has_changes_to_undo.load(Relaxed)).then_some(attempt);
+        self.is_replaced.store(kept_for.is_none(), Relaxed);
         kept_for.is_some()
     }
 
@@ -46,8 +63,12 @@ impl JobFiles {
 #[derive(Default)]
 pub struct Context {
     job: Arc<JobFiles>,
+    /// The one before it, whose hosts may not have ended yet.
+    former: Option<Arc<JobFiles>>,
     undo: Option<Undo>,
     check: Option<AttemptCheck>,
+    /// Why the task's changes may not be on disk.
+    unsynced: Option<String>,
 }
 
 impl Context {
@@ -55,19 +76,35 @@ impl Context {
         Self { check, ..Self::default() }
     }
 
-    pub fn begin_task(&mut self, job: &Arc<JobFiles>, lineage: Option<Lineage>) {
+    pub fn begin_task(&mut self, job: &Arc<JobFiles>, task: Option<(Lineage, PartitionId)>) {
         // Cloning for every task would have all the cores write to one reference count.
         if !Arc::ptr_eq(&self.job, job) {
-            self.job = job.clone();
+            (self.former, self.undo) = (Some(std::mem::replace(&mut self.job, job.clone())), None);
         }
-        match (&mut self.undo, lineage) {
-            (Some(undo), Some(lineage)) if undo.is_unused() => undo.lineage = lineage,
-            _ => self.undo = lineage.map(|it| Undo::new(it, self.check.clone())),
+        match (&mut self.undo, task) {
+            (Some(undo), Some(task)) if undo.is_unused() => (undo.lineage, undo.partition) = task,
+            _ => self.undo = task.map(|it| Undo::new(it, job.undo.clone(), self.check.clone())),
         }
     }
 
+    /// Undoes the changes of earlier attempts, unless a task of this one has seen to that.
+    pub fn restore_all(&mut self) -> io::Result<()> {
+        let due = self.job.unrestored.load(Relaxed);
+        let Some(undo) = self.undo.as_mut().filter(|it| u64::from(it.lineage.attempt) + 1 == due)
+        else {
+            return Ok(());
+        };
+        let outcome = undo.restore_all();
+        undo.fence.close_own();
+        outcome.map(|()| _ = self.job.unrestored.compare_exchange(due, 0, Relaxed, Relaxed))
+    }
+
+    pub fn take_unsynced(&mut self) -> Option<String> {
+        self.unsynced.take()
+    }
+
     pub fn without_undo(&self) -> Self {
-        Self { job: self.job.clone(), undo: None, check: None }
+        Self { job: self.job.clone(), former: None, undo: None, check: None, unsynced: None }
     }
 
     /// Lets a change go on, in such a way that it fails if a later attempt has come to the file.
@@ -101,6 +138,12 @@ impl Context {
         let kept_for = self.job.kept_for.lock();
         self.job.has_changes_to_undo.store(true, Relaxed);
         kept_for.is_none() || *kept_for == self.undo.as_ref().map(|it| it.lineage.attempt)
+    }
+
+    /// Whether only kernels that a rollback has replaced have opened this log.
+    pub fn is_log_of_replaced(&self, path: &Path) -> bool {
+        let mut jobs = [&self.job].into_iter().chain(&self.former);
+        jobs.find(|it| it.is_log(path)).is_some_and(|it| it.is_replaced.load(Relaxed))
     }
 
     pub fn close_gates(&mut self) {
@@ -138,6 +181,7 @@ pub struct Noted {
     found: Option<Version>,
     change: Option<FileChange>,
     left: Option<Version>,
+    prior: Option<Prior>,
     set_up: Option<u64>,
     is_once: bool,
 }
@@ -153,7 +197,7 @@ impl Noted {
     }
 
     pub fn by(self, task: &Task<'_>) -> FileUse {
-        let Self { path, found, change, left, set_up, is_once } = self;
+        let Self { path, found, change, left, prior, set_up, is_once } = self;
         // Copies that each update what they have read do not add up to one call.
         let is_update = change.is_some() && matches!(found, Some(Version::Contents { .. }));
         FileUse {
@@ -165,6 +209,7 @@ impl Noted {
             change,
             left,
             set_up,
+            prior,
         }
     }
 }
@@ -189,6 +234,12 @@ struct Entry {
     has_made_copy: bool,
     /// Whether a call would have done more than append, even if it was sure to fail.
     was_to_be_rewritten: bool,
+    prior: Option<Prior>,
+    /// Whether it has added to what was there, and the note of that until it does something else.
+    has_appended: bool,
+    span: Option<OpenSpan>,
+    /// Whether it has set permissions or times.
+    is_adjusted: bool,
 }
 
 #[derive(Default)]
@@ -244,40 +295,54 @@ impl Ledger {
     fn enter(&mut self, access: Access, path: &Path, context: &mut Context) -> io::Result<()> {
         let Context { job, undo, .. } = context;
         let entry = self.entries.entry(path.into()).or_insert_with(|| {
-            let original = job.versions.of(path, Access::Look);
-            Entry {
-                original,
-                found: None,
-                effect: Effect::None,
-                has_made_copy: false,
-                was_to_be_rewritten: false,
-            }
+            Entry::new(
+                job.versions.of(path, Access::Look),
+                undo.as_mut().and_then(|it| it.prior(path)),
+            )
         });
         let reads = matches!(access, Access::List | Access::Read | Access::Run | Access::MoveAway);
         let is_vague = matches!(entry.original, Version::File { .. } | Version::Folder);
         if (reads || access == Access::Update) && is_vague && entry.effect < Effect::Updated {
             entry.original = job.versions.of(path, access);
         }
+        if let Some(prior) = entry.prior.as_mut().filter(|_| entry.effect == Effect::None) {
+            let is_blind = matches!(access, Access::Replace | Access::MakeFolder);
+            prior.version = (!is_blind).then_some(entry.original).or(prior.version);
+            prior.view.take_if(|_| has_other_names(path));
+        }
         if reads && entry.effect < Effect::Replaced {
             entry.found = Some(entry.original);
-        } else if matches!(access, Access::Look | Access::Remove) && entry.effect == Effect::None {
+        } else if matches!(access, Access::Look | Access::Adjust | Access::Remove)
+            && entry.effect == Effect::None
+        {
             entry.found.get_or_insert(entry.original);
         }
         let effect = match access {
-            Access::Look | Access::List | Access::Read | Access::Run => Effect::None,
+            Access::Look | Access::List | Access::Read | Access::Run | Access::Adjust => {
+                Effect::None
+            }
             Access::MakeFolder => Effect::MadeFolder,
             Access::Append => Effect::Appended,
             Access::Update => Effect::Updated,
             Access::Replace | Access::MoveAway | Access::Remove => Effect::Replaced,
         };
         let is_new_folder = effect == Effect::MadeFolder && entry.original == Version::Absent;
-        if let Some(undo) = undo.as_mut().filter(|_| effect >= Effect::Updated || is_new_folder) {
+        let begins_span = effect == Effect::Appended && entry.effect < effect;
+        let adjusts = access == Access::Adjust && entry.effect < Effect::Replaced;
+        let is_copied = effect >= Effect::Updated || is_new_folder;
+        if let Some(undo) = undo.as_mut().filter(|_| is_copied || begins_span || adjusts) {
             job.has_changes_to_undo.store(true, Relaxed);
-            entry.has_made_copy |= undo.keep(path)?;
-            if access == Access::MoveAway {
-                undo.note_renaming(path);
+            if is_copied {
+                entry.span.take().into_iter().for_each(|it| it.end(path));
+                entry.has_made_copy |= undo.keep(path)?;
+            } else if begins_span {
+                entry.span = undo.begin_span(path, entry.has_appended)?;
+            } else {
+                undo.keep_attributes(path, entry.effect >= Effect::Appended)?;
             }
         }
+        entry.has_appended |= begins_span;
+        entry.is_adjusted |= access == Access::Adjust;
         if effect >= Effect::Appended && effect > entry.effect {
             undo.iter_mut().try_for_each(|undo| undo.begin_change(path))?;
         }
@@ -285,18 +350,16 @@ impl Ledger {
         Ok(())
     }
 
-    /// Notes that the task has added to a log which was open already.
-    pub fn note_addition(&mut self, path: &Path) {
-        let (original, effect) = (Version::Absent, Effect::Appended);
-        let new = Entry {
-            original,
-            found: None,
-            effect,
-            has_made_copy: false,
-            was_to_be_rewritten: false,
-        };
-        let entry = self.entries.entry(path.into()).or_insert(new);
-        entry.effect = entry.effect.max(effect);
+    /// Notes that the task has added to a log which was open already, in case it did not say so first.
+    pub fn note_addition(&mut self, path: &Path, context: &mut Context) -> io::Result<()> {
+        if self.entries.get(path).is_some_and(|it| it.effect >= Effect::Appended) {
+            return Ok(());
+        }
+        context.undo.iter_mut().try_for_each(|undo| undo.restore(path))?;
+        let entry = self.entries.entry(path.into()).or_insert(Entry::new(Version::Absent, None));
+        let prior = context.undo.as_mut().and_then(|it| it.prior(path));
+        (entry.has_appended, entry.prior) = (true, prior.map(|it| Prior { view: None, ..it }));
+        self.enter(Access::Append, path, context)
     }
 
     pub fn has_changes(&self) -> bool {
@@ -321,13 +384,44 @@ impl Ledger {
         found.map(|(path, _)| &**path)
     }
 
+    /// Puts the task's changes on disk, so that whatever covers the task covers them too.
+    fn sync(&self) -> Result<(), String> {
+        let mut changed = BTreeSet::new();
+        for (path, entry) in &self.entries {
+            let is_new = entry.original == Version::Absent && entry.effect > Effect::None;
+            if is_new && !is_there(path) {
+                continue;
+            }
+            let has_other_name = is_new || entry.effect == Effect::Replaced;
+            if has_other_name || entry.effect >= Effect::Appended || entry.is_adjusted {
+                changed.extend(path.ancestors().take(1 + usize::from(has_other_name)));
+            }
+        }
+        changed.into_iter().rev().try_for_each(|path| {
+            stencil_durable::sync_if_stored(path).map_err(|error| {
+                format!(
+                    "its changes to `{}` cannot be put on disk ({error}); mend that disk or free \
+                     some space on it, and use `stencil retry`",
+                    path.display()
+                )
+            })
+        })
+    }
+
     /// Compares each path with what was there before.
     pub fn finish(self, context: &mut Context) -> Vec<Noted> {
+        if stores::is_on_node()
+            && let Err(why) = self.sync()
+        {
+            context.unsynced = Some(why);
+        }
         let mut all: Vec<Noted> = Vec::new();
-        for (path, entry) in self.entries {
+        for (path, mut entry) in self.entries {
+            entry.span.take().into_iter().for_each(|it| it.end(&path));
             let (found, change) = entry.outcome(&path, &context.job.versions);
             // A copy of an unchanged file could only undo what someone else does to it.
-            if entry.has_made_copy && matches!(change, None | Some(FileChange::Temporary)) {
+            let is_as_it_was = matches!(change, None | Some(FileChange::Temporary));
+            if entry.has_made_copy && is_as_it_was && !entry.has_appended {
                 context.undo.iter_mut().for_each(|undo| undo.discard(&path));
             } else if entry.effect >= Effect::Appended {
                 context.undo.iter_mut().for_each(|undo| undo.end_change(&path));
@@ -338,7 +432,12 @@ impl Ledger {
                 let is_output = matches!(change, Some(FileChange::Written | FileChange::Removed));
                 let left = (is_output && context.undo.is_some())
                     .then(|| context.job.versions.of(&path, Access::Read));
-                all.push(Noted { path, found, change, left, set_up: None, is_once: false });
+                let prior = entry.prior.map(|it| Prior {
+                    view: it.view.filter(|_| change.is_none() || !has_other_names(&path)),
+                    may_be_ahead: it.may_be_ahead && it.version.is_some(),
+                    ..it
+                });
+                all.push(Noted { path, found, change, left, prior, set_up: None, is_once: false });
             }
         }
         all
@@ -346,6 +445,20 @@ impl Ledger {
 }
 
 impl Entry {
+    fn new(original: Version, prior: Option<Prior>) -> Self {
+        Self {
+            original,
+            found: None,
+            effect: Effect::None,
+            has_made_copy: false,
+            was_to_be_rewritten: false,
+            prior,
+            has_appended: false,
+            span: None,
+            is_adjusted: false,
+        }
+    }
+
     fn outcome(&self, path: &Path, versions: &Versions) -> (Option<Version>, Option<FileChange>) {
         // Whether a shared folder or log exists yet, and how long that is, depends on other tasks.
         let if_read = self
@@ -358,7 +471,9 @@ impl Entry {
                 let len = versions.of(path, Access::Look).file_len();
                 (if_read, len.map(|len| FileChange::Appended { len }))
             }
-            Effect::Updated if versions.of(path, Access::Read) == self.original => {
+            Effect::Updated
+                if !self.has_appended && versions.of(path, Access::Read) == self.original =>
+            {
                 (self.found, None)
             }
             _ if is_there(path) => (self.found, Some(FileChange::Written)),
@@ -371,7 +486,7 @@ impl Entry {
 /// Whether the call is sure to fail, and so shows only that nothing is there.
 fn is_futile(access: Access, path: &Path) -> bool {
     match access {
-        Access::MoveAway | Access::Remove => !is_there(path),
+        Access::MoveAway | Access::Remove | Access::Adjust => !is_there(path),
         Access::Replace => !is_there(path) && !path.parent().is_some_and(is_writable),
         _ => false,
     }
@@ -381,6 +496,6 @@ fn is_there(path: &Path) -> bool {
     path.symlink_metadata().is_ok()
 }
 
-fn is_folder(path: &Path) -> bool {
-    path.symlink_metadata().is_ok_and(|it| it.is_dir())
+fn has_other_names(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|it| it.is_symlink() || (it.is_file() && it.nlink() > 1))
 }

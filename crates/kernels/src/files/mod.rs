@@ -18,6 +18,8 @@ mod programs;
 mod refusal;
 mod repeat;
 mod request;
+mod rollback;
+mod spans;
 mod stores;
 pub(crate) mod thread;
 mod undo;

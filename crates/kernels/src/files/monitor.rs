@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
+use stencil_forensics::tripwire;
 use stencil_model::files::Lineage;
-use stencil_model::{KernelError, Schema};
+use stencil_model::{KernelError, PartitionId, Schema};
 use stencil_paths::{Access, Answer, Call, Notice};
 
 use super::fence::AttemptCheck;
@@ -16,7 +17,7 @@ use super::kept::KeptFiles;
 use super::ledger::{Context, JobFiles, Ledger, Noted};
 use super::overlay::{Originals, Overlay};
 use super::programs::Programs;
-use super::refusal::as_refusal;
+use super::refusal::naming;
 use super::repeat::Repeat;
 use super::request::FileRequest;
 
@@ -89,7 +90,7 @@ impl Monitor {
         monitor: &Mutex<Self>,
         job: &Arc<JobFiles>,
         schema: &Schema,
-        lineage: Option<Lineage>,
+        lineage: Option<(Lineage, PartitionId)>,
         action: impl FnOnce() -> Result<T, KernelError>,
     ) -> Result<(T, Vec<Noted>), KernelError> {
         struct Scope<'a> {
@@ -107,6 +108,7 @@ impl Monitor {
             Scope { monitor, locked: None, was_paused: stencil_paths::set_paused(true) };
         let locked = scope.locked.insert(monitor.lock());
         locked.context.begin_task(job, lineage);
+        locked.context.restore_all().map_err(|refusal| refusal.to_string())?;
         locked.schema = Some(std::ptr::from_ref(schema).expose_provenance());
         let outcome = MutexGuard::unlocked(locked, action);
         if !take(&mut locked.has_news) {
@@ -129,15 +131,35 @@ impl Monitor {
             self.context.add_log(path);
         }
         self.answer_unless_lost(access, path).unwrap_or_else(|error| {
-            self.refuse(as_refusal(&error).unwrap_or_else(|| {
-                format!(
-                    "`{}` cannot be copied or put back ({error}), as it must be for a task that may \
-                     run again; free some space on its disk, or use `job.output`",
-                    path.display()
-                )
-            }));
-            Answer::Deny(error.raw_os_error().unwrap_or(libc::EIO))
+            let number = error.raw_os_error().unwrap_or(libc::EIO);
+            self.refuse(naming(path, error).to_string());
+            Answer::Deny(number)
         })
+    }
+
+    /// Prepares for an addition to a log that is open already, or notes one that `is_made`. Returns
+    /// whether the task is lost, so that its lines must be dropped.
+    fn on_addition(&mut self, path: &Path, is_made: bool) -> bool {
+        // Between tasks, only a host that is ending writes.
+        if self.schema.is_none() || self.trial.is_some() || !self.context.is_log(path) {
+            return self.context.is_log_of_replaced(path);
+        }
+        let mut plain = self.context.without_undo();
+        let (ledger, context) = match &mut self.set_up {
+            Some(it) if it.occasion != Occasion::Launch => (it.ledger.as_mut(), &mut plain),
+            Some(it) => (it.ledger.as_mut(), &mut self.context),
+            None => (Some(&mut self.ledger), &mut self.context),
+        };
+        let noted = ledger.map_or(Ok(()), |ledger| match is_made {
+            true => ledger.note_addition(path, context),
+            false => ledger.note(Access::Append, path, context, None),
+        });
+        if let Err(error) = noted.and_then(|()| context.allow_change(Access::Append, path))
+            && !self.context.ask_if_lost()
+        {
+            self.refuse(naming(path, error).to_string());
+        }
+        self.context.is_lost() && self.context.retire_kernels()
     }
 
     fn answer_unless_lost(&mut self, access: Access, path: &Path) -> std::io::Result<Answer> {
@@ -151,9 +173,8 @@ impl Monitor {
         if self.has_unseen_changes && access == Access::Run {
             return Ok(Answer::Deny(libc::ECANCELED));
         }
-        // A kernel may keep a log open, and the later attempt's lines must reach the real one.
-        if access.is_change() && !self.context.retire_kernels() && access == Access::Append {
-            return self.lost.answer(Access::Look, path, None);
+        if access.is_change() {
+            self.context.retire_kernels();
         }
         self.lost.answer(access, path, None)
     }
@@ -211,6 +232,7 @@ impl Monitor {
                 return postcard::from_bytes(bytes).is_ok_and(|it| self.on_request(it, pid));
             }
             Notice::Lost(path) => self.on_lost(path),
+            Notice::Adding(path) => return self.muted.is_none() && self.on_addition(path, false),
             _ if self.muted.is_some() => {}
             Notice::Mapped(path) => self.mapped.push((pid, path.into())),
             Notice::Held(path) => self.on_held(path, false),
@@ -273,6 +295,13 @@ impl Monitor {
     }
 
     fn on_held(&mut self, path: &Path, is_log: bool) {
+        if is_log && self.lost.real(path).is_some() && !self.context.retire_kernels() {
+            // The next attempt shares this kernel, whose lines would all go to the private file.
+            eprintln!(
+                "a task that was rolled back has kept a log open, so its worker starts again"
+            );
+            tripwire::send_anyway(libc::SIGKILL);
+        }
         let (ledger, repeat) = match &mut self.set_up {
             Some(it) => (it.ledger.as_mut(), it.repeat.as_ref()),
             None => (Some(&mut self.ledger), None),
@@ -281,8 +310,7 @@ impl Monitor {
         let is_rewritten = ledger.as_ref().is_some_and(|it| it.has_rewritten(path));
         let is_known = ledger.as_ref().is_some_and(|it| it.has_used(path));
         if is_log && !is_rewritten && privately_changed.is_none() {
-            let is_jobs = self.context.is_log(path);
-            ledger.filter(|_| is_jobs).into_iter().for_each(|it| it.note_addition(path));
+            self.on_addition(path, true);
         } else if is_known || privately_changed.is_some() || self.context.is_log(path) {
             self.held.get_or_insert(privately_changed.unwrap_or_else(|| path.into()));
         }
@@ -375,6 +403,7 @@ impl Monitor {
         let of_programs = take(&mut self.programs).finish();
         let mut noted = take(&mut self.noted);
         noted.extend(take(&mut self.ledger).finish(&mut self.context));
+        self.context.take_unsynced().into_iter().for_each(|why| self.refuse(why));
         self.context.close_gates();
         (self.lost, self.has_unseen_changes) = Default::default();
         // A set-up call may choose a cache, and use it at once.

@@ -36,7 +36,7 @@ impl Observed {
 
 impl Kernel for Observed {
     fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
-        let (schema, lineage) = (task.schema, task.lineage.copied());
+        let (schema, lineage) = (task.schema, task.lineage.map(|it| (*it, task.partition)));
         let run = || thread::with_logs(task.is_muted, || self.kernel.run(task));
         let ((), mut noted) = thread::observe(&self.job, schema, lineage, run)?;
         // A look at a log would otherwise seem to race with the owners' additions.

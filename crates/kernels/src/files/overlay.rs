@@ -1,6 +1,7 @@
 //! Private copies of files, for code that runs again and must not change the real ones.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -29,9 +30,8 @@ impl Overlay {
     /// Makes `path` private, with nothing there yet.
     pub fn cover(&mut self, path: &Path) -> io::Result<PathBuf> {
         if self.root.is_none() {
-            // The name makes it exempt.
             let parent = std::env::temp_dir().canonicalize()?;
-            self.root = Some(TempDir::with_prefix_in(".stencil-copies-", parent)?);
+            self.root = Some(private_folder(&parent)?);
         }
         self.covered.insert(path.into());
         let private = self.private(path).ok_or(io::ErrorKind::InvalidInput)?;
@@ -50,6 +50,10 @@ impl Overlay {
         if self.private(path).is_none() {
             if let Some((outermost, source)) = originals.and_then(|it| it.outermost(path)) {
                 copy_tree(&source, &self.cover(outermost)?)?;
+            } else if access == Access::Adjust && path.is_dir() {
+                // A folder is not worth a copy of all that it holds.
+                let stand_in = self.cover(Path::new("/.stencil-folder"))?;
+                return fs::create_dir_all(&stand_in).map(|()| Answer::Redirect(stand_in));
             } else if access == Access::Append || (access == Access::Replace && path.is_file()) {
                 fs::write(self.cover(path)?, "")?;
             } else if access.is_change() && !(access == Access::MakeFolder && path.exists()) {
@@ -58,6 +62,12 @@ impl Overlay {
         }
         Ok(self.private(path).map_or(Answer::Proceed, Answer::Redirect))
     }
+}
+
+/// A temporary folder in `parent` that no other account can enter. Its name makes it exempt.
+pub fn private_folder(parent: &Path) -> io::Result<TempDir> {
+    let private = fs::Permissions::from_mode(0o700);
+    tempfile::Builder::new().prefix(".stencil-copies-").permissions(private).tempdir_in(parent)
 }
 
 /// Copies what is at `from`, if anything, but for the files that `to` has already.

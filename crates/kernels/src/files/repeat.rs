@@ -15,7 +15,7 @@ use stencil_paths::{Access, Answer, Versions};
 use tempfile::TempDir;
 
 use super::kept::{Kept, KeptFiles};
-use super::overlay::{Overlay, copy_tree};
+use super::overlay::{Overlay, copy_tree, private_folder};
 
 #[derive(Default)]
 pub struct Repeat {
@@ -46,6 +46,8 @@ impl Repeat {
         versions: &Versions,
     ) -> io::Result<Answer> {
         let moving = self.moving.take();
+        // A program that it makes executable must still run from its own place.
+        let access = if access == Access::Adjust { Access::Look } else { access };
         if (access == Access::Append && !is_muted) || self.has_made(path) {
             self.moving = (access == Access::MoveAway).then(|| path.into());
             return Ok(Answer::Proceed);
@@ -75,7 +77,7 @@ impl Repeat {
             (Answer::Redirect(private), Some(draft)) if access == Access::Replace => {
                 _ = fs::remove_file(&private);
                 copy_tree(&draft, &private)?;
-                let folder = TempDir::with_prefix_in(".stencil-", draft.parent().unwrap_or(path))?;
+                let folder = private_folder(draft.parent().unwrap_or(path))?;
                 Ok(Answer::Redirect(self.discarded.push_mut(folder).path().join("draft")))
             }
             (answer, _) => Ok(answer),

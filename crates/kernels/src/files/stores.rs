@@ -4,20 +4,27 @@
 //! that its workers have made.
 
 use std::collections::BTreeSet;
-use std::fs::{self, DirBuilder};
-use std::io;
-use std::os::unix::fs::{DirBuilderExt, symlink};
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
+use stencil_durable::Draft;
+use stencil_model::files::Lineage;
 use stencil_paths::Gate;
 pub use stencil_paths::stores::name_for;
 use stencil_paths::stores::{entries, if_there, is_trusted, outermost, unless};
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::copy::Copy;
+use super::spans;
 
 const PREFIX: &str = ".stencil-undo-";
 const LINKS: &str = "undo";
+/// So much of its start tells a file from a later one with the same inode.
+const START_BYTES: u64 = 4096;
 
 static DATA_DIR: OnceLock<PathBuf> = OnceLock::new();
 
@@ -50,8 +57,10 @@ fn delete(store: &Path) -> io::Result<()> {
 /// a task may still have open. Those outlast the store, and have a later job replace the file.
 pub fn abandon(store: &Path, attempt: u32) -> io::Result<()> {
     close_gates(&store.join(format!("gates-{attempt}")))?;
-    let own = generations(store).filter(|it| it.attempt == attempt);
-    for place in own.flat_map(|it| places_in(it.folder)).filter(|it| Copy::has_writer(it)) {
+    let own = generations(store)?.into_iter().filter(|it| it.attempt == attempt);
+    for place in
+        own.flat_map(|it| inside(it.folder).flat_map(inside)).filter(|it| Copy::has_writer(it))
+    {
         if let Ok(Some(copy)) = Copy::open(place)
             && copy.path().is_file()
         {
@@ -78,28 +87,95 @@ pub fn beside(store: &Path) -> impl Iterator<Item = (u64, PathBuf)> {
 /// The attempts that have gates or copies in `store`.
 pub fn attempts(store: &Path) -> BTreeSet<u32> {
     let gates = entries(store, "gates").into_iter().flatten().map(|it| it.0[0] as u32);
-    gates.chain(generations(store).map(|it| it.attempt)).collect()
+    gates.chain(generations(store).into_iter().flatten().map(|it| it.attempt)).collect()
 }
 
-/// The copies that one attempt has made after one checkpoint.
+/// The notes that one attempt has made after one checkpoint.
 pub struct Generation {
     pub checkpoint: u64,
     pub attempt: u32,
+    began_ms: u64,
     pub folder: PathBuf,
 }
 
-pub fn generations(store: &Path) -> impl Iterator<Item = Generation> {
-    store.read_dir().into_iter().flatten().flatten().filter_map(|entry| {
-        let name = entry.file_name();
-        let (checkpoint, attempt) = name.to_str()?.split_once('-')?;
-        let (checkpoint, attempt) = (checkpoint.parse().ok()?, attempt.parse().ok()?);
-        Some(Generation { checkpoint, attempt, folder: entry.path() })
-    })
+impl Generation {
+    /// The name of the one that a task adds to.
+    pub fn name(Lineage { checkpoint, attempt, began_ms, .. }: Lineage) -> String {
+        format!("{checkpoint}-{attempt}-{began_ms}")
+    }
+
+    pub fn is_of(&self, lineage: Lineage) -> bool {
+        (self.attempt, self.began_ms) == (lineage.attempt, lineage.began_ms)
+    }
+
+    /// The places of its copies and its other notes, without the drafts of those.
+    pub fn notes(&self) -> io::Result<Vec<PathBuf>> {
+        let mut notes = Vec::new();
+        for entry in list(&self.folder)? {
+            if entry.is_dir() {
+                notes.extend(list(&entry)?);
+            } else if entry.extension().is_none() {
+                notes.push(entry);
+            }
+        }
+        Ok(notes)
+    }
 }
 
-/// The places of the copies in a generation's folder.
-pub fn places_in(generation: PathBuf) -> impl Iterator<Item = PathBuf> {
-    inside(generation).flat_map(inside)
+/// Whether a note of a generation in `store` is such a list. A copy may have any name.
+pub fn is_list_of_spans(store: &Path, note: &Path) -> bool {
+    note.ancestors().nth(2) == Some(store)
+        && note.file_name().is_some_and(|it| it.to_string_lossy().starts_with(spans::PREFIX))
+}
+
+pub fn generations(store: &Path) -> io::Result<Vec<Generation>> {
+    let parse = |folder: PathBuf| {
+        let mut numbers = folder.file_name()?.to_str()?.split('-').map(|it| it.parse().ok());
+        let (checkpoint, attempt) = (numbers.next()??, numbers.next()?? as u32);
+        Some(Generation {
+            checkpoint,
+            attempt,
+            began_ms: numbers.next().unwrap_or(Some(0))?,
+            folder,
+        })
+    };
+    Ok(list(store)?.into_iter().filter_map(parse).collect())
+}
+
+/// What a folder holds. Only one that is absent counts as empty.
+pub fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    if_there(folder.read_dir())?.into_iter().flatten().map(|it| Ok(it?.path())).collect()
+}
+
+/// Notes that a log will hold some lines twice. The note follows the file if that is renamed.
+pub fn note_repeats(store: &Path, gate: &Gate, log: &Path) -> io::Result<()> {
+    let draft = Draft::new(&gate.to(&note_of_repeats(store, log)?), 0o600)?;
+    draft.file().write_all(&start_of(log)?)?;
+    draft.replace()
+}
+
+/// Whether [`note_repeats`] has been called for the file that is at `path` now.
+pub fn has_repeats(store: &Path, path: &Path) -> bool {
+    let noted = note_of_repeats(store, path).and_then(fs::read);
+    noted.is_ok_and(|noted| start_of(path).is_ok_and(|it| it.starts_with(&noted)))
+}
+
+fn note_of_repeats(store: &Path, log: &Path) -> io::Result<PathBuf> {
+    Ok(store.join(format!("repeats-{}", log.metadata()?.ino())))
+}
+
+fn start_of(file: &Path) -> io::Result<Vec<u8>> {
+    let mut start = Vec::new();
+    File::open(file)?.take(START_BYTES).read_to_end(&mut start).map(|_| start)
+}
+
+/// Zero, unless `folder` is on a disk of this machine's own, so that others have other files there.
+pub fn view_of(folder: &Path) -> u64 {
+    // ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs.
+    const LOCAL: [u32; 6] =
+        [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0x0102_1994, 0x794c_7630];
+    let is_local = rustix::fs::statfs(folder).is_ok_and(|it| LOCAL.contains(&(it.f_type as u32)));
+    if is_local { xxh3_64(rustix::system::uname().nodename().to_bytes()) } else { 0 }
 }
 
 fn inside(folder: PathBuf) -> impl Iterator<Item = PathBuf> {
@@ -141,7 +217,11 @@ fn job_of(store: &Path) -> Option<u64> {
 /// The store for the files in `folder`. It lies as far out as it can, so that the script's own
 /// listings do not show it.
 pub fn find(folder: &Path, job: u64) -> Option<PathBuf> {
-    outermost(folder, &format!("{PREFIX}{job:016x}"))
+    outermost(folder, &name_of(job))
+}
+
+pub fn name_of(job: u64) -> String {
+    format!("{PREFIX}{job:016x}")
 }
 
 /// The store for the marks that the drivers of all this user's jobs leave before their changes.

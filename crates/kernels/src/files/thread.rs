@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use stencil_model::files::Lineage;
-use stencil_model::{KernelError, Schema};
+use stencil_model::{KernelError, PartitionId, Schema};
 use stencil_paths::{Answer, Call, Handler, Notice, Observer};
 
 use super::fence::{AttemptCheck, Fence};
@@ -73,7 +73,7 @@ fn with_monitor<T: Default>(action: impl FnOnce(&mut Monitor) -> T) -> T {
 pub(super) fn observe<T>(
     job: &Arc<JobFiles>,
     schema: &Schema,
-    lineage: Option<Lineage>,
+    lineage: Option<(Lineage, PartitionId)>,
     action: impl FnOnce() -> Result<T, KernelError>,
 ) -> Result<(T, Vec<Noted>), KernelError> {
     // A driver may have forked, which the observer's thread does not survive. A worker never does.

@@ -1,56 +1,87 @@
 //! Copies of the files that tasks change, from which a replay starts (`journal/undoing-files.md`).
 //!
-//! A path is copied before its first change after each checkpoint. After a rollback, the first task
-//! that uses the path puts the earliest such copy back. Copies lie on the file's own file system, so
-//! every machine that sees the file sees them too:
+//! A path is copied before its first change after each checkpoint, and the copy is on disk before
+//! that change begins. An addition needs only its [span](super::spans). The first task of an attempt
+//! that comes to a store [undoes](super::rollback) all that is noted there. Notes lie on the file's
+//! own file system, so every machine that sees the file sees them too:
 //!
 //! ```text
-//! OUTERMOST_WRITABLE_FOLDER/.stencil-undo-JOB/CHECKPOINT-ATTEMPT/HASH_OF_PARENT/NAME
+//! OUTERMOST_WRITABLE_FOLDER/.stencil-undo-JOB/CHECKPOINT-ATTEMPT-TIME/HASH_OF_PARENT/NAME
 //! ```
 //!
 //! Whatever is changed here goes through the task's [gate](super::fence), as the task's own calls do.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
+use std::fs;
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
-use stencil_model::files::Lineage;
+use parking_lot::Mutex;
+use stencil_durable::sync_changes;
+use stencil_model::PartitionId;
+use stencil_model::files::{Lineage, Prior, Undoing};
 use stencil_paths::Gate;
-use stencil_paths::stores::{is_in_folder, is_trusted, unless};
+use stencil_paths::stores::{entries, if_there, is_trusted, unless};
+use tempfile::NamedTempFile;
 
-use super::copy::{Copy, Original, is_writable, unfenceable};
+use super::copy::{Copy, Original, Trailer, is_writable, unfenceable};
 use super::fence::{AttemptCheck, Fence};
-use super::stores::{self, generations, name_for};
+use super::refusal::naming;
+use super::rollback::Rollback;
+use super::spans::{self, OpenSpan, Start};
+use super::stores::{self, Generation, generations, name_for};
 
-/// Begins the name of the mark that an attempt leaves in a store as it first restores a file.
-const RESTORING: &str = "restoring";
+/// The mark whose time is that of a store's first note.
+const BORN: &str = "born";
+/// Begins the name of the mark that says before which checkpoint an attempt has deleted the notes.
+const PRUNED: &str = "pruned";
+const POLL_TIME: Duration = Duration::from_millis(20);
+
+/// What the tasks of one job share, in one process.
+#[derive(Default)]
+pub struct Shared {
+    pub undoing: Mutex<Undoing>,
+    /// The folders of notes whose own names are known to be on disk, since the checkpoint at this place.
+    synced: Mutex<(u64, BTreeSet<PathBuf>)>,
+}
+
+/// What a task has found in a store.
+#[derive(Clone, Copy)]
+struct Visit {
+    view: u64,
+    has_found_notes: bool,
+    /// If a lost history has deleted notes of this task's step or later ones, the time of its first.
+    forgotten_since: Option<(i64, i64)>,
+}
 
 /// Keeps and restores files for one task.
 pub struct Undo {
     pub lineage: Lineage,
+    pub partition: PartitionId,
     pub fence: Fence,
+    shared: Arc<Shared>,
     /// The store of each folder that the task has used, if the user can write there at all.
     stores: BTreeMap<PathBuf, Option<PathBuf>>,
-    /// For each store, its folders from earlier attempts.
-    earlier: BTreeMap<PathBuf, Vec<PathBuf>>,
+    /// The stores that have nothing left to undo.
+    visits: BTreeMap<PathBuf, Visit>,
 }
 
 impl Undo {
-    pub fn new(lineage: Lineage, check: Option<AttemptCheck>) -> Self {
-        Self {
-            lineage,
-            fence: Fence::new(check),
-            stores: BTreeMap::new(),
-            earlier: BTreeMap::new(),
-        }
+    pub fn new(
+        (lineage, partition): (Lineage, PartitionId),
+        shared: Arc<Shared>,
+        check: Option<AttemptCheck>,
+    ) -> Self {
+        let (stores, visits) = Default::default();
+        Self { lineage, partition, fence: Fence::new(check), shared, stores, visits }
     }
 
     /// Whether the next task can take it over.
     pub fn is_unused(&self) -> bool {
-        self.stores.is_empty()
+        self.stores.is_empty() && self.visits.is_empty()
     }
 
     /// The gate through which the task must change `path`. There is none if the user can write to no
@@ -75,12 +106,7 @@ impl Undo {
         let Some((store, place)) = self.place_of_copy(path).filter(|it| !it.1.exists()) else {
             return Ok(false);
         };
-        let gate = self.fence.open(&store, self.lineage)?;
-        let folder = place.parent().expect("a copy is in its store");
-        if !folder.exists() {
-            gate.make_folders(folder, 0o700)?;
-            self.prune(&store);
-        }
+        let gate = self.prepare(&store, &place)?;
         let is_made = Copy::make(path, self.lineage.serial, &gate.to(&store), &gate.to(&place))?;
         // A task of an ended job may still have the file open, so this job works on a new one.
         let note = stores::note_of_writer(&store, path);
@@ -91,24 +117,53 @@ impl Undo {
         Ok(is_made)
     }
 
-    /// Notes that a file is about to be renamed. A rollback restores this name before its new one.
-    pub fn note_renaming(&mut self, path: &Path) {
-        if let Some(((store, place), name)) = self.place_of_copy(path).zip(name_of_renaming(path))
-            && let Some((generation, gate)) =
-                place.ancestors().nth(2).zip(self.fence.opened(&store))
-        {
-            _ = std::os::unix::fs::symlink(&place, gate.to(&generation.join(name)));
-        }
+    /// The same for permissions and times alone. `is_written` says that the task has set the time.
+    pub fn keep_attributes(&mut self, path: &Path, is_written: bool) -> io::Result<()> {
+        let place = self.place_of(path, format!("attributes-{}", name_for(path)));
+        let Some((store, place)) = place.filter(|it| !it.1.exists()) else { return Ok(()) };
+        let (gate, status) = (self.prepare(&store, &place)?, path.symlink_metadata()?);
+        let modified = status.modified().ok().filter(|_| !is_written);
+        let original = Original::Attributes { mode: status.mode(), len: status.len(), modified };
+        let trailer = Trailer { path: path.into(), serial: self.lineage.serial, original };
+        Copy::finish(NamedTempFile::new_in(gate.to(&store))?, &trailer, &gate.to(&place)).map(drop)
     }
 
-    /// The names from which earlier attempts have renamed the file at `path`. Each is given once.
-    fn take_former_names(&self, path: &Path, gate: &Gate) -> Vec<PathBuf> {
-        let Some(name) = name_of_renaming(path) else { return Vec::new() };
-        let take = |link: PathBuf| {
-            let copy = Copy::open(link.clone()).ok()??;
-            fs::remove_file(gate.to(&link)).ok().map(|()| copy.path().to_owned())
+    /// Notes that the task is about to add to a file, or else that it `has_begun` unseen. If this
+    /// succeeds, the next attempt is sure to see the note.
+    pub fn begin_span(&mut self, path: &Path, has_begun: bool) -> io::Result<Option<OpenSpan>> {
+        let name = format!("{}{}-{}", spans::PREFIX, name_for(path), self.partition.0);
+        let Some((store, list)) = self.place_of(path, name) else { return Ok(None) };
+        let gate = self.prepare(&store, &list)?;
+        let start = match if_there(path.metadata()) {
+            _ if has_begun => Start::Unseen,
+            // The task's own call is about to fail.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(None),
+            status => status?.map_or(Start::Absent, |it| Start::At(it.len())),
         };
-        self.earlier.values().flatten().map(|it| it.join(&name)).filter_map(take).collect()
+        let task = (self.lineage.serial, self.partition);
+        let span = OpenSpan::begin((&list, &gate.to(&list)), path, task, start)?;
+        gate.check().map(|()| Some(span))
+    }
+
+    /// Makes the folder for a note at `place`, durably, and returns the gate that leads there.
+    fn prepare(&mut self, store: &Path, place: &Path) -> io::Result<Gate> {
+        let gate = self.fence.open(store, self.lineage)?;
+        let folder = place.parent().expect("a note is in its store");
+        if !folder.exists() {
+            mark(&gate, &store.join(BORN))?;
+            gate.make_folders(folder, 0o700)?;
+            // What is left only takes room.
+            _ = self.prune(store, &gate);
+        } else if self.shared.synced.lock().1.contains(folder) {
+            return Ok(gate);
+        }
+        sync_changes(folder.ancestors().take_while(|it| it.starts_with(store)))?;
+        let mut synced = self.shared.synced.lock();
+        if synced.0 != self.lineage.saved {
+            *synced = (self.lineage.saved, BTreeSet::new());
+        }
+        synced.1.insert(folder.into());
+        Ok(gate)
     }
 
     /// Notes that the task begins to change a file. If this succeeds, the next attempt is sure to see
@@ -140,124 +195,109 @@ impl Undo {
         Some(self.fence.opened(&store)?.to(&place))
     }
 
-    /// Undoes what earlier attempts have done to `path` since the saved checkpoint.
+    /// Undoes what earlier attempts have done since the saved checkpoint, wherever the log knows of it.
+    pub fn restore_all(&mut self) -> io::Result<()> {
+        let folders = self.shared.undoing.lock().folders.clone();
+        let name = stores::name_of(self.lineage.job);
+        // One on another machine's own disk is not seen from here.
+        let stores = folders.iter().map(|it| Path::new(it).join(&name));
+        stores
+            .filter(|it| it.exists() && is_trusted(it))
+            .try_for_each(|store| self.visit(&store).map_err(|error| naming(&store, error)))
+    }
+
+    /// The same for the store of `path`. A task that was lost may have told nobody of that.
     pub fn restore(&mut self, path: &Path) -> io::Result<()> {
-        let Some(store) = path.parent().and_then(|it| self.store_of(it)) else { return Ok(()) };
-        path.parent().filter(|it| !it.exists()).map(|it| self.restore(it)).transpose()?;
-        if self.due_copies(path)?.is_empty() {
+        path.parent().map_or(Ok(()), |it| self.restore_contents(it))
+    }
+
+    /// The same for the store of what a folder holds.
+    pub fn restore_contents(&mut self, folder: &Path) -> io::Result<()> {
+        self.store_of(folder).map_or(Ok(()), |store| self.visit(&store))
+    }
+
+    fn visit(&mut self, store: &Path) -> io::Result<()> {
+        if self.visits.contains_key(store) {
             return Ok(());
         }
-        let (gate, attempt) = (self.fence.open(&store, self.lineage)?, self.lineage.attempt);
-        let own = |name| gate.to(&store.join(format!("{name}{attempt}")));
-        // Many tasks may come to read it at once. Some file systems have no locks. Each attempt has
-        // its own, since a paused worker keeps what it holds.
-        let lock = File::create(own("lock"))?;
-        _ = lock.lock();
-        if File::create_new(own(RESTORING)).is_ok() {
-            self.restore_missing(&store);
+        // The gates of earlier attempts are closed first, so that those can note no more.
+        self.fence.close_other_jobs(store, self.lineage)?;
+        self.fence.close_others(store, self.lineage)?;
+        let mut earlier = generations(store)?;
+        let is_empty = earlier.is_empty();
+        earlier.retain(|it| !it.is_of(self.lineage));
+        let done = store.join(self.own_name("undone"));
+        if !earlier.is_empty() {
+            self.undo_once(store, &earlier, &done)?;
         }
-        self.restore_while_locked(path)
+        let pruned = if is_empty { Vec::new() } else { entries(store, PRUNED)? };
+        let is_ahead = pruned.iter().any(|it| it.0[0] > self.lineage.serial.block);
+        let born = is_ahead.then(|| store.join(BORN).symlink_metadata()).transpose()?;
+        let visit = Visit {
+            view: store.parent().map_or(0, stores::view_of),
+            has_found_notes: !is_empty && done.is_symlink(),
+            forgotten_since: born.map(|it| (it.mtime(), it.mtime_nsec())),
+        };
+        self.visits.insert(store.into(), visit);
+        Ok(())
     }
 
-    /// Puts back every file that was removed or renamed, before a rollback deletes anything. The
-    /// job might otherwise end after a file had lost its new name, and before it had its old one.
-    fn restore_missing(&mut self, store: &Path) {
-        let generations = self.earlier.get(store).cloned().unwrap_or_default();
-        let places = generations.into_iter().flat_map(stores::places_in);
-        let copies = places.filter_map(|it| Copy::open(it).ok()?);
-        // A folder comes before its contents.
-        for path in BTreeSet::from_iter(copies.map(|it| it.path().to_owned())) {
-            if is_in_folder(&path) && path.symlink_metadata().is_err() {
-                // The task that needs it tries again, and reports a failure.
-                _ = self.restore_while_locked(&path);
+    /// Has one task of the attempt undo these generations, while the others wait for its mark, `done`.
+    /// That needs no lock, which some file systems lack: if the task's worker dies, the attempt ends.
+    fn undo_once(&mut self, store: &Path, earlier: &[Generation], done: &Path) -> io::Result<()> {
+        let claim = store.join(self.own_name("undoing"));
+        while !done.is_symlink() {
+            let gate = self.fence.open(store, self.lineage)?;
+            match symlink("mark", gate.to(&claim)) {
+                Ok(()) => {
+                    let held = self.shared.undoing.lock().held.clone();
+                    let plan = Rollback::plan((store, &gate), earlier, self.lineage, &held);
+                    let outcome = plan.and_then(|it| it.run()).and_then(|()| mark(&gate, done));
+                    return outcome.inspect_err(|_| _ = fs::remove_file(gate.to(&claim)));
+                }
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                    std::thread::sleep(POLL_TIME);
+                    self.fence.confirm(self.lineage)?;
+                    // NFS refreshes what it knows of a folder when that is opened.
+                    fs::File::open(store)?;
+                }
+                Err(error) => return Err(error),
             }
         }
-    }
-
-    /// Copies a file that is not the job's work out of the way of a replay, and says where it is.
-    fn set_aside(&mut self, path: &Path, gate: &Gate) -> io::Result<()> {
-        let (store, place) = self.place_of_copy(path).expect("it has a copy");
-        let kept = store.with_file_name(format!(".stencil-kept-{:016x}", self.lineage.job));
-        let place = kept.join(place.strip_prefix(&store).expect("a copy is in its store"));
-        stores::make_folder(&kept, place.parent().unwrap_or(&kept))?;
-        fs::copy(path, gate.to(&place)).and_then(|_| File::open(&place)?.sync_data())?;
-        eprintln!(
-            "warning: a task that wrote `{}` must run again, but something else has changed that \
-             file since; the changed version is kept as `{}`",
-            path.display(),
-            place.display()
-        );
         Ok(())
     }
 
-    /// The same for each name in a folder.
-    pub fn restore_contents(&mut self, folder: &Path) -> io::Result<()> {
-        self.changed_in(folder)?.iter().try_for_each(|path| self.restore(path))
+    fn own_name(&self, kind: &str) -> String {
+        format!("{kind}-{}-{}", self.lineage.attempt, self.lineage.began_ms)
     }
 
-    fn restore_while_locked(&mut self, path: &Path) -> io::Result<()> {
-        let Some(gate) = self.gate(path)? else { return Ok(()) };
-        for former in self.take_former_names(path, &gate).iter().filter(|it| is_in_folder(it)) {
-            self.restore_while_locked(former)?;
-        }
-        let copies = self.due_copies(path)?;
-        let Some((earliest, latest)) = copies.first().zip(copies.last()) else { return Ok(()) };
-        if latest.is_superseded() {
-            self.set_aside(path, &gate)?;
-        }
-        let has_writer = copies.iter().any(|it| Copy::has_writer(&it.place));
-        Copy::set_time(&gate.to(&latest.place), None)?;
-        let is_folder = path.symlink_metadata().is_ok_and(|it| it.is_dir());
-        if is_folder && !matches!(earliest.trailer.original, Original::Folder { .. }) {
-            self.changed_in(path)?.iter().try_for_each(|it| self.restore_while_locked(it))?;
-            // It stays if it holds a log, or anything that no task has put there.
-            _ = fs::remove_dir(gate.to(path));
-        }
-        earliest.put_back(&gate, has_writer)?;
-        // The earliest goes last, in case this process dies meanwhile.
-        copies.iter().rev().for_each(|it| _ = fs::remove_file(gate.to(&it.place)));
-        Ok(())
+    /// What the store shows of a path that has been [restored](Self::restore), but for its version.
+    pub fn prior(&mut self, path: &Path) -> Option<Prior> {
+        let store = self.store_of(path.parent()?)?;
+        let Visit { view, has_found_notes, forgotten_since } = *self.visits.get(&store)?;
+        let changed = || path.metadata().ok().filter(|it| it.is_file());
+        Some(Prior {
+            store_at: store.parent()?.to_string_lossy().len() as u32,
+            view: Some(view),
+            version: None,
+            has_found_notes,
+            may_be_ahead: forgotten_since.is_some_and(|since| {
+                changed().is_some_and(|it| (it.ctime(), it.ctime_nsec()) >= since)
+            }),
+            has_repeats: has_found_notes && stores::has_repeats(&store, path),
+        })
     }
 
-    /// The copies that were made before launches which are being repeated, the earliest first.
-    fn due_copies(&mut self, path: &Path) -> io::Result<Vec<Copy>> {
-        let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else {
-            return Ok(Vec::new());
-        };
-        let mut copies = Vec::new();
-        for folder in self.earlier_folders(parent)? {
-            copies.extend(Copy::open(folder.join(name))?);
-        }
-        copies.retain(|it| it.trailer.serial.block >= self.lineage.saved);
-        copies.sort_by_key(|it| it.trailer.serial);
-        Ok(copies)
-    }
-
-    /// The paths in `folder` of which earlier attempts have left copies.
-    fn changed_in(&mut self, folder: &Path) -> io::Result<BTreeSet<PathBuf>> {
-        let listings = self.earlier_folders(folder)?.into_iter().flat_map(fs::read_dir);
-        Ok(listings.flatten().flatten().map(|entry| folder.join(entry.file_name())).collect())
-    }
-
-    /// Where earlier attempts would have kept copies of what is in `folder`. Their gates are closed
-    /// first, so that they can add no more.
-    fn earlier_folders(&mut self, folder: &Path) -> io::Result<Vec<PathBuf>> {
-        let Some(store) = self.store_of(folder) else { return Ok(Vec::new()) };
-        if !self.earlier.contains_key(&store) {
-            self.fence.close_other_jobs(&store, self.lineage)?;
-            self.fence.close_others(&store, self.lineage)?;
-            let others = generations(&store).filter(|it| it.attempt != self.lineage.attempt);
-            self.earlier.insert(store.clone(), others.map(|it| it.folder).collect());
-        }
-        Ok(self.earlier[&store].iter().map(|it| it.join(name_for(folder))).collect())
-    }
-
-    /// The store, and the path in it at which this task would keep a copy.
+    /// The store of `path`, and the place in it at which this task would keep a copy.
     fn place_of_copy(&mut self, path: &Path) -> Option<(PathBuf, PathBuf)> {
-        let (parent, Lineage { checkpoint, attempt, .. }) = (path.parent()?, self.lineage);
-        let store = self.store_of(parent)?;
-        let folder = store.join(format!("{checkpoint}-{attempt}")).join(name_for(parent));
-        Some((store, folder.join(path.file_name()?)))
+        self.place_of(path, Path::new(&name_for(path.parent()?)).join(path.file_name()?))
+    }
+
+    /// The same for any note, with this name in its generation.
+    fn place_of(&mut self, path: &Path, name: impl AsRef<Path>) -> Option<(PathBuf, PathBuf)> {
+        let store = self.store_of(path.parent()?)?;
+        let place = store.join(Generation::name(self.lineage)).join(name);
+        Some((store, place))
     }
 
     fn store_of(&mut self, folder: &Path) -> Option<PathBuf> {
@@ -265,23 +305,40 @@ impl Undo {
         self.stores.entry(folder.into()).or_insert_with(|| stores::find(folder, job)).clone()
     }
 
-    /// Deletes this attempt's copies from before the saved checkpoint. Those of an earlier attempt
-    /// may be due still, since it may have gone further with fewer checkpoints.
-    fn prune(&self, store: &Path) {
-        let Lineage { attempt, saved, .. } = self.lineage;
-        let obsolete =
-            generations(store).filter(|it| it.attempt == attempt && it.checkpoint < saved);
-        obsolete.for_each(|it| _ = fs::remove_dir_all(it.folder));
+    /// Deletes the notes that no rollback needs, and first leaves a mark for a log that goes further
+    /// back. Spans stay for one more round, since a slow partition's may lie among later ones.
+    fn prune(&self, store: &Path, gate: &Gate) -> io::Result<()> {
+        let Lineage { attempt, began_ms, oldest, .. } = self.lineage;
+        let (mut obsolete, mut marks) = (generations(store)?, entries(store, PRUNED)?);
+        obsolete.retain(|it| it.checkpoint < oldest);
+        marks.retain(|it| it.0[1..] == [attempt.into(), began_ms]);
+        let before = marks.last().map_or(0, |it| it.0[0]);
+        if obsolete.is_empty() || before >= oldest {
+            return Ok(());
+        }
+        let own = store.join(self.own_name(&format!("{PRUNED}-{oldest}")));
+        mark(gate, &own).and_then(|()| sync_changes([&*own]))?;
+        let mut gone = Vec::from_iter(marks.into_iter().map(|it| it.1));
+        for Generation { checkpoint, folder, .. } in obsolete {
+            gone.extend(if checkpoint < before { vec![folder] } else { stores::list(&folder)? });
+        }
+        for gated in
+            gone.iter().filter(|it| !stores::is_list_of_spans(store, it)).map(|it| gate.to(it))
+        {
+            _ = fs::remove_file(&gated).or_else(|_| fs::remove_dir_all(&gated));
+        }
+        Ok(())
     }
 }
 
-/// The name, in a generation, of the link to the copy that was made as this file was renamed.
-fn name_of_renaming(path: &Path) -> Option<String> {
-    Some(format!("renamed{}", path.symlink_metadata().ok().filter(|it| it.is_file())?.ino()))
+/// Leaves a name that says something by being there.
+fn mark(gate: &Gate, place: &Path) -> io::Result<()> {
+    unless(io::ErrorKind::AlreadyExists, symlink("mark", gate.to(place)))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs::File;
     use std::io::Write;
     use std::os::unix::ffi::OsStrExt;
     use std::sync::Arc;
@@ -310,7 +367,9 @@ mod tests {
             let check = Arc::new(move |it: Lineage| {
                 (it.job == job).then(|| it.attempt == current.load(Relaxed))
             });
-            Undo::new(Lineage { job: self.1, attempt, serial, saved, checkpoint }, Some(check))
+            let lineage =
+                Lineage { job, attempt, began_ms: 1, serial, oldest: saved, saved, checkpoint };
+            Undo::new((lineage, PartitionId(0)), Arc::default(), Some(check))
         }
 
         /// Runs tasks that add their blocks' numbers to one file, and returns its text.
@@ -380,20 +439,20 @@ mod tests {
     }
 
     #[test]
-    fn a_lost_task_puts_nothing_back_and_its_lock_holds_up_nobody() {
+    fn a_lost_task_puts_nothing_back_and_its_claim_holds_up_nobody() {
         let job = Job::new();
         let path = job.0.path().join("sum");
         job.run(1, (0, 0), &[1]);
         let mut paused = job.task(2, (0, 0), 1);
         let gate = paused.gate(&path).unwrap().unwrap();
-        let due = paused.due_copies(&path).unwrap();
-        paused.restore(&path).unwrap();
-        let lock = File::open(stores::find(job.0.path(), job.1).unwrap().join("lock2")).unwrap();
-        lock.lock().unwrap();
+        let store = stores::find(job.0.path(), job.1).unwrap();
+        let earlier = generations(&store).unwrap();
+        let plan = Rollback::plan((&store, &gate), &earlier, paused.lineage, &[]).unwrap();
+        mark(&gate, &store.join(paused.own_name("undoing"))).unwrap();
         let mut late = job.task(2, (0, 0), 1);
         assert_eq!(job.run(3, (0, 0), &[1, 2]), "12");
         assert_eq!(job.run(4, (0, 0), &[1, 2]), "12");
-        assert!(due[0].put_back(&gate, false).is_err() && late.restore(&path).is_err());
+        assert!(plan.run().is_err() && late.restore(&path).is_err());
         assert_eq!(job.run(4, (0, 0), &[3]), "123");
     }
 
@@ -445,7 +504,6 @@ mod tests {
         fs::write(&old, "first").unwrap();
         let mut undo = job.task(1, (0, 0), 1);
         assert!(undo.keep(&old).unwrap() && undo.keep(&new).unwrap());
-        undo.note_renaming(&old);
         fs::rename(&old, &new).and_then(|()| fs::write(&old, "second")).unwrap();
         job.task(2, (0, 0), 0).restore(&new).unwrap();
         assert!(!new.exists() && fs::read_to_string(old).unwrap() == "first");

@@ -11,9 +11,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stencil_model::{KernelError, secrets};
 
-use crate::{Role, files};
+use crate::{Role, WORKER, files};
 
-const WORKER: &str = "STENCIL_WORKER";
 /// These make Fortran's run-time library print at once, so that an error can quote a task's output,
 /// and leave out its own backtrace, which would list Stencil's frames.
 const FORTRAN_SETTINGS: [(&str, &str); 2] =

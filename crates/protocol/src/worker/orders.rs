@@ -81,6 +81,10 @@ pub struct Join {
     pub restore: Vec<PackRead>,
     /// Which tasks to save, if the job is being debugged.
     pub debugging: Option<stencil_model::Debugging>,
+    /// When the attempt began, in milliseconds since 1970.
+    pub began_ms: u64,
+    /// Where earlier attempts have changed files.
+    pub undoing: stencil_model::files::Undoing,
 }
 
 /// Part of a saved checkpoint to read.
@@ -133,6 +137,8 @@ pub struct Secured {
     pub committed: Position,
     /// The place of the saved checkpoint in the job's record.
     pub saved: u64,
+    /// That of the oldest one to which the job may still fall back.
+    pub oldest: u64,
     /// That of the pending one.
     pub pending: Option<u64>,
     /// Whether another is expected to begin within seconds.

@@ -42,8 +42,10 @@ pub struct Context {
     pub kernel_frames: Arc<KernelFrames>,
     pub spares: Arc<Spares>,
     incarnation: Incarnation,
-    /// The places of the saved and the pending checkpoint in the job's record.
-    checkpoints: (u64, Option<u64>),
+    /// When the attempt began.
+    pub began_ms: u64,
+    /// The places of the oldest, the saved and the pending checkpoint in the job's record.
+    checkpoints: (u64, u64, Option<u64>),
     kernels: Vec<Arc<Loaded>>,
     /// Code to drop once every order up to this position is done.
     discarded: BTreeMap<CodeHash, Position>,
@@ -68,7 +70,8 @@ impl Context {
             kernel_frames: Arc::default(),
             spares: Arc::default(),
             incarnation,
-            checkpoints: (0, None),
+            began_ms: 0,
+            checkpoints: (0, 0, None),
             kernels,
             discarded: BTreeMap::new(),
             loader,
@@ -101,18 +104,18 @@ impl Context {
     }
 
     /// Learns where the job's checkpoints are.
-    pub fn set_checkpoints(self: &mut Arc<Self>, Secured { saved, pending, .. }: Secured) {
-        if self.checkpoints != (saved, pending) {
-            Arc::make_mut(self).checkpoints = (saved, pending);
+    pub fn set_checkpoints(self: &mut Arc<Self>, Secured { oldest, saved, pending, .. }: Secured) {
+        if self.checkpoints != (oldest, saved, pending) {
+            Arc::make_mut(self).checkpoints = (oldest, saved, pending);
         }
     }
 
     /// That of the tasks of one launch.
     pub fn lineage(&self, serial: Serial) -> Lineage {
-        let (saved, pending) = self.checkpoints;
+        let (oldest, saved, pending) = self.checkpoints;
         let checkpoint = pending.filter(|&it| it <= serial.block).unwrap_or(saved);
         let (job, attempt) = (self.incarnation.0, self.assignment.attempt.0);
-        Lineage { job, attempt, serial, saved, checkpoint }
+        Lineage { job, attempt, began_ms: self.began_ms, serial, oldest, saved, checkpoint }
     }
 
     /// Loads the kernel on first use, which may be slow: call it from a core.

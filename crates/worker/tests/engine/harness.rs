@@ -122,6 +122,8 @@ impl Harness {
             let join = Join {
                 incarnation: Default::default(),
                 debugging: None,
+                began_ms: 0,
+                undoing: Default::default(),
                 assignment,
                 position: Position(0),
                 schema,

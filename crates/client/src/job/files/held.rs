@@ -5,10 +5,28 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::path::Path;
+
+use stencil_model::FileNote;
 
 use crate::{Job, Result};
 
 impl Job {
+    /// Tells the job which files the script has open, since tasks may add to those.
+    pub(super) fn note_held_files(&mut self) {
+        let is_file = |it: &String| it.starts_with('/') && Path::new(it).is_file();
+        let held = Vec::from_iter(BTreeSet::from_iter(open_paths("self").filter(is_file)));
+        if self.files.held.as_ref() != Some(&held) {
+            self.files.held = Some(held.clone());
+            self.note(FileNote::Held(held));
+        }
+    }
+
+    /// Whether tasks have added to one of those, which the script can then read unnoticed.
+    pub(super) fn holds_a_log(&self) -> bool {
+        self.files.held.iter().flatten().any(|it| self.files.known.path(it).changed.is_some())
+    }
+
     /// Fails the job if the script holds a file that tasks have written since the last call.
     pub(in crate::job) fn check_held_files(&mut self) -> Result<()> {
         let written = std::mem::take(&mut self.files.newly_written);

@@ -7,6 +7,8 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
+use stencil_durable::{Draft, seal, sync_changes, unseal};
+use stencil_paths::stores::if_there;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_128};
 
 /// The digest of a path at which there is nothing.
@@ -102,8 +104,11 @@ impl Mark {
         self.is_doubled || now <= self.until && !is_as_then
     }
 
+    /// One that is there but cannot be read stands for changes at all moments, to unknown contents.
     pub fn load(file: &Path) -> Option<Self> {
-        load_words(file).map(Self::from_words)
+        let unknown =
+            || file.exists().then_some([ABSENT - 1, 0, ABSENT - 1, u64::MAX, u64::MAX, 0]);
+        load_words(file).or_else(unknown).map(Self::from_words)
     }
 
     pub fn save(&self, file: &Path) -> io::Result<()> {
@@ -136,14 +141,29 @@ impl Mark {
 }
 
 fn load_words<const N: usize>(file: &Path) -> Option<[u64; N]> {
-    let words: [[u8; 8]; N] = fs::read(file).ok()?.as_chunks().0.try_into().ok()?;
+    let bytes = fs::read(file).ok()?;
+    // The marks of a cluster of format 3 are the bare words.
+    let bytes = if bytes.len() == 8 * N { &bytes } else { unseal(&mut &bytes[..])? };
+    let words: [[u8; 8]; N] = bytes.as_chunks().0.try_into().ok()?;
     Some(words.map(u64::from_le_bytes))
 }
 
+/// They are on disk before the change that they tell of can be.
 fn save_words(words: &[u64], file: &Path) -> io::Result<()> {
-    // A driver that died between emptying it and writing it would leave no mark.
-    let mut file = File::options().write(true).create(true).truncate(false).open(file)?;
-    file.write_all(&Vec::from_iter(words.iter().flat_map(|it| it.to_le_bytes())))
+    let bytes = seal(&Vec::from_iter(words.iter().flat_map(|it| it.to_le_bytes())));
+    // So few bytes are overwritten whole or not at all, and that takes only one sync.
+    if let Some(mut file) = if_there(File::options().write(true).open(file))? {
+        return file.write_all(&bytes).and_then(|()| file.sync_data());
+    }
+    let draft = Draft::new(file, 0o600)?;
+    draft.file().write_all(&bytes)?;
+    draft.replace()
+}
+
+/// Makes a folder of marks and the user's store around it, durably.
+fn make_folder(folder: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    sync_changes(folder.ancestors().take(2))
 }
 
 /// Where one job keeps its marks.
@@ -172,7 +192,7 @@ impl Stores {
         let head = [self.job, self.exported.unwrap_or(self.job), left.unwrap_or(ABSENT)];
         let words = [&head[..], &mark.words()].concat();
         save_words(&words, &file).or_else(|error| {
-            DirBuilder::new().recursive(true).mode(0o700).create(file.parent().ok_or(error)?)?;
+            make_folder(file.parent().ok_or(error)?)?;
             save_words(&words, &file)
         })
     }
@@ -208,7 +228,7 @@ impl Stores {
         mark.save(file).or_else(|error| {
             let store = file.parent().ok_or(error)?;
             self.link(store);
-            DirBuilder::new().recursive(true).mode(0o700).create(store)?;
+            make_folder(store)?;
             mark.save(file)
         })
     }

@@ -81,9 +81,12 @@ pub(super) struct Files {
     unproven: BTreeSet<String>,
     /// What the kernels of the open block are known to do.
     in_block: KernelFiles,
-    /// No later statement is known to read files, or to write any.
+    /// No later statement is known to read files, to write any, or to change one in any way.
     readers: StatementId,
     writers: StatementId,
+    changers: StatementId,
+    /// The files that the job has last been told are open in the script.
+    held: Option<Vec<String>>,
     /// Whether a kernel that can use files has been launched: at all, and since the last wait.
     has_launched: bool,
     may_be_running: bool,
@@ -214,6 +217,7 @@ impl Job {
         let is_awaited = !is_repeated && files.unproven.remove(name) || is_first || does.changes;
         if is_awaited {
             self.end_lasting_uses()?;
+            self.note_held_files();
         }
         if is_awaited && self.files.known.has_uses() {
             self.cut_if_free(Cause::Unasked)?;
@@ -288,8 +292,13 @@ impl Job {
         }
         self.check_trail()?;
         // A rollback would have tasks read the path again, or put it back and write it again.
-        let (is_read, is_written, _) = uses(&self.files);
-        self.save(is_read && changes, is_written)
+        let (is_read, is_written, is_changed) = uses(&self.files);
+        self.save(is_read && changes, is_written)?;
+        // It would also cut a log back, and add to it again.
+        if is_changed && access != FileAccess::Add && !Path::new(path).is_dir() {
+            self.save_changes()?;
+        }
+        self.check_no_repeats(path, access)
     }
 
     /// Call it before the script starts a program, which may use any file.
@@ -307,7 +316,8 @@ impl Job {
             if self.files.may_be_running || !self.files.has_launched || self.is_catching_up() {
                 self.wait_for_tasks(Cause::File)?;
             }
-            self.save(self.files.changes_unannounced, true)?;
+            self.save(self.files.changes_unannounced, false)?;
+            self.save_changes()?;
         } else if !is_observed && self.files.may_be_running {
             self.cut_if_free(Cause::File)?;
             self.note(FileNote::Unobserved { known: self.files.known.until, is_lasting: false });
@@ -335,6 +345,12 @@ impl Job {
         self.end_lasting_uses().map(|()| self.note(FileNote::Restorable(path)))
     }
 
+    /// Whether a task is known to have depended on a file.
+    pub fn has_readers(&mut self) -> bool {
+        self.learn_of_files();
+        self.files.readers > StatementId::default() || self.files.in_block.reads
+    }
+
     /// Whether a task is known to have changed what is at this absolute path.
     pub fn is_changed_by_tasks(&mut self, path: &str) -> bool {
         self.learn_of_files();
@@ -346,7 +362,10 @@ impl Job {
     pub fn wait_for_files(&mut self) -> Result<()> {
         self.outside_loops("wait")?;
         self.wait_for_tasks(Cause::Asked)?;
-        self.save(true, self.files.watch.has_compiled_code())?;
+        self.save(true, false)?;
+        if self.files.watch.has_compiled_code() || self.holds_a_log() {
+            self.save_changes()?;
+        }
         self.release_inputs();
         Ok(())
     }
@@ -418,11 +437,12 @@ impl Job {
 
     /// Notes that the statements so far may do this with files.
     fn note_issued(&mut self, does: KernelFiles) {
-        if does.reads || does.writes {
+        if does.reads || does.changes {
             let issued = self.session().map(|it| it.issued()).unwrap_or_default();
             let files = &mut self.files;
             files.readers = if does.reads { issued } else { files.readers };
             files.writers = if does.writes { issued } else { files.writers };
+            files.changers = if does.changes { issued } else { files.changers };
         }
     }
 
@@ -439,6 +459,16 @@ impl Job {
     fn save(&mut self, readers: bool, writers: bool) -> Result<()> {
         let ends = [(readers, self.files.readers), (writers, self.files.writers)];
         let Some((_, end)) = ends.into_iter().filter(|it| it.0).max() else { return Ok(()) };
+        self.save_until(end)
+    }
+
+    /// Waits until no rollback can undo what tasks are known to have done to files, logs included.
+    pub fn save_changes(&mut self) -> Result<()> {
+        self.learn_of_files();
+        if self.backend().is_ok() { self.save_until(self.files.changers) } else { Ok(()) }
+    }
+
+    fn save_until(&mut self, end: StatementId) -> Result<()> {
         // What an earlier driver issued is saved already, or waits for this one to catch up.
         if self.is_catching_up() && self.backend()?.past().input_files != InputFiles::Unchanged {
             return Ok(());

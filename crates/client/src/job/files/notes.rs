@@ -52,6 +52,7 @@ impl Job {
             }
             self.check_not_outdated(&path, access)?;
             self.check_as_left(&path, access)?;
+            self.check_no_repeats(&path, access)?;
             if access >= FileAccess::Replace && place.is_some() && uses.changed.is_some() {
                 self.files.rewritten.insert(path.clone());
             }
@@ -199,6 +200,18 @@ impl Job {
             ));
         }
         Ok(())
+    }
+
+    /// Refuses to read a log that a rollback could not cut back.
+    pub(super) fn check_no_repeats(&mut self, path: &str, access: FileAccess) -> Result<()> {
+        if access != FileAccess::Read || !self.files.known.path(path).has_repeats {
+            return Ok(());
+        }
+        self.refuse(format!(
+            "the script reads `{path}`, which holds some lines twice: a rollback could not tell its \
+             tasks' lines from others. Read it only once the job has ended, or give each partition \
+             a file to which nothing else adds. The job is kept; run the mended script again"
+        ))
     }
 
     /// Refuses to go on if tasks may have been writing `path` again while the script read it.

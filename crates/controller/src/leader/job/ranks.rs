@@ -332,6 +332,7 @@ impl Ranks {
             let secured = Secured {
                 committed: job.run.committed,
                 saved: job.history.base.record,
+                oldest: job.oldest_mark().record,
                 pending: job.checkpoints.pending.as_ref().map(|it| it.mark.record),
                 is_due_soon: self.expects_checkpoint,
             };
@@ -368,6 +369,8 @@ impl Ranks {
             templates,
             restore,
             debugging,
+            began_ms: job.run.placed_ms,
+            undoing: job.files.ledger().undoing.clone(),
         });
         self.tell(id, ToWorker::Join(join), out);
         self.views.entry(id).and_modify(|view| {

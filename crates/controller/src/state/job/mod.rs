@@ -289,9 +289,11 @@ impl Job {
             AttemptOp::Commit(until, advance) => self.commit(until, advance, cx),
             AttemptOp::Files(until, uses) => {
                 let (base, head_structure) = (self.oldest_mark(), &self.history.head_structure);
+                let pending = self.checkpoints.pending.as_ref().map_or(base, |it| it.mark);
+                let checkpoints = [base, self.history.base, pending].map(|it| it.record);
                 let ledger = self.files.ledger_mut();
                 ledger.logged_ms = cx.time_ms;
-                let judged = ledger.on_tasks(uses, (base.record, until), head_structure.schema());
+                let judged = ledger.on_tasks(uses, (&checkpoints, until), head_structure.schema());
                 judged.unwrap_or_else(|why| self.fail(Failure::Files(why), cx));
             }
             AttemptOp::Fetch(key, fetch) => self.want_fetch(key, fetch, cx),

@@ -1,6 +1,6 @@
 //! Fuzz targets. None may panic, whatever its input.
 
-use super::copy::{Copy, Original};
+use super::copy::{Copy, IS_SEALED, Original};
 use super::{FileRequest, KeptFiles};
 
 /// A copy in an undo store, a set-up call's kept files, or a host's request. The copy is not put
@@ -12,9 +12,10 @@ pub fn copies(input: &[u8]) {
         && let Original::File { len, .. } = copy.trailer.original
     {
         let (body, trailer_len) = input.split_last_chunk().unwrap();
-        let contents = body.len() - usize::from(u16::from_le_bytes(*trailer_len));
+        let contents = body.len() - usize::from(u16::from_le_bytes(*trailer_len) & !IS_SEALED);
         assert_eq!(len, contents as u64, "a rollback would put back other bytes than were kept");
     }
+    drop(super::spans::read(file.path()));
     drop(postcard::from_bytes::<KeptFiles>(input));
     drop(postcard::from_bytes::<FileRequest>(input));
 }

@@ -106,7 +106,9 @@ impl Run {
         if restored.is_none() {
             outbox.push(Action::Restore(assignment, restore));
         }
-        let context = Arc::new(Context::new(assignment, incarnation, serial, schema, loader));
+        let mut context = Context::new(assignment, incarnation, serial, schema, loader);
+        context.began_ms = join.began_ms;
+        let context = Arc::new(context);
         let (pool, worker_load) = (Pool::default(), WorkerLoad::new(board.cores() as u32));
         board.open(&context, worker_load, &pool);
         Self {

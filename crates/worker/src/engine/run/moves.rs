@@ -204,6 +204,8 @@ mod tests {
             templates: Vec::new(),
             restore: Vec::new(),
             debugging: None,
+            began_ms: 0,
+            undoing: Default::default(),
         };
         let (loader, clock) = (Arc::new(Registry::default()), Arc::new(Default::default));
         let board = Arc::new(Board::new(1));

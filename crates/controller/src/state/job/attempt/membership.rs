@@ -138,6 +138,7 @@ impl Job {
         self.attempt = self.attempt.next();
         self.run = Run::starting_at(self.history.base, self.history.base_structure.clone());
         self.checkpoints.roll_back();
+        self.files.roll_back(self.history.base.record);
         self.waiting.clear();
     }
 

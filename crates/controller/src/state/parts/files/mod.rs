@@ -8,6 +8,7 @@
 mod carried;
 mod path;
 mod paths;
+mod restored;
 #[cfg(test)]
 mod tests;
 
@@ -15,16 +16,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
-use stencil_model::files::{FileChange, FileUse, Version, conflict};
+use stencil_model::files::{FileChange, FileUse, Undoing, Version, conflict};
 use stencil_model::{DriverUse, FileNote, KernelId, Schema, StatementId, folder_of};
 use stencil_protocol::client::{FileNews, InputFiles, KernelFiles, Results};
 
 use self::carried::Carried;
 use self::path::Deed;
 use self::paths::Paths;
+use self::restored::Unrestored;
 
 const GO_ON: &str = "To go on, use `stencil retry` if the job has saved, and run the script again";
 const START_AGAIN: &str = "Then start the job again, or resume it from an earlier export";
+/// A job's notes in any further folders are undone only once a task comes there.
+const STORES_MAX: usize = 1024;
 
 /// A job's [`InputFiles`] and its [`Ledger`]. Earlier releases logged only the first three variants.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -59,6 +63,13 @@ impl Files {
         Arc::make_mut(self.parts_mut().1)
     }
 
+    /// Notes that the next tasks begin at `saved`, and must find their files as they were there.
+    pub fn roll_back(&mut self, saved: u64) {
+        if !self.ledger().undoing.folders.is_empty() {
+            self.ledger_mut().paths.histories_mut().for_each(|it| it.restored.roll_back(saved));
+        }
+    }
+
     fn parts_mut(&mut self) -> (&mut InputFiles, &mut Arc<Ledger>) {
         match self {
             Self::Noted(inputs, ledger) => (inputs, ledger),
@@ -90,15 +101,17 @@ pub(crate) struct Ledger {
     pub logged_ms: u64,
     /// The furthest provisional checkpoint that the job has given up. A driver may have heard of it.
     pub abandoned_save: StatementId,
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    pub undoing: Undoing,
 }
 
 impl Ledger {
-    /// Notes what the tasks before `until` have done, or says why the job must fail. No block before
-    /// `saved` is ever run again.
+    /// Notes what the tasks before `until` have done, or says why the job must fail. It may yet go
+    /// back to any of the `checkpoints`, of which the first is the oldest.
     pub fn on_tasks(
         &mut self,
         mut uses: Vec<FileUse>,
-        (saved, until): (u64, u64),
+        (checkpoints, until): (&[u64], u64),
         schema: &Schema,
     ) -> Result<(), String> {
         let name = |it: &FileUse| schema.kernels.get(it.kernel.index()).map_or("", |it| &*it.name);
@@ -111,9 +124,61 @@ impl Ledger {
         }
         uses.sort_by_key(|it| (it.serial, it.change.is_none()));
         let is_lasting = |it: &&FileUse| it.change != Some(FileChange::Temporary);
-        uses.iter().filter(is_lasting).try_for_each(|it| self.on_task(it, name(it), saved))?;
+        let (saved, mut changers) = (checkpoints[0], BTreeMap::<_, usize>::new());
+        for used in uses.iter().filter(|it| it.change.is_some()) {
+            *changers.entry((used.serial, &used.path)).or_default() += 1;
+        }
+        for used in uses.iter().filter(is_lasting) {
+            let is_alone = changers.get(&(used.serial, &used.path)) < Some(&2);
+            self.check_restored(used, name(used), checkpoints, is_alone)?;
+            self.on_task(used, name(used), saved)?;
+        }
         self.until = self.until.max(until);
         self.paths.prune(saved, self.until, self.until)
+    }
+
+    /// Fails if a rollback has not put back what the task has used.
+    fn check_restored(
+        &mut self,
+        used: &FileUse,
+        kernel: &str,
+        checkpoints: &[u64],
+        is_alone: bool,
+    ) -> Result<(), String> {
+        let (path, prior) = (&used.path, used.prior.unwrap_or_default());
+        let folder = path.get(..prior.store_at as usize).unwrap_or_default();
+        if used.change.is_some() && !folder.is_empty() && self.undoing.folders.len() < STORES_MAX {
+            self.undoing.folders.insert(folder.into());
+        }
+        let history = self.paths.entry(path);
+        let stated = history.task_uses().changed_by_driver;
+        if prior.may_be_ahead && history.last_task.is_none() && stated == 0 {
+            return Err(format!(
+                "kernel `{kernel}` uses `{path}`, which later steps may have changed: the cluster's \
+                 log has gone back beyond the job's copies of its files. Put the files of its tasks \
+                 back as they were at its checkpoint, and delete its folder `.stencil-undo-*` in \
+                 `{folder}`. {GO_ON}"
+            ));
+        }
+        let how = (used.serial.block < self.until, is_alone && stated <= used.serial.block);
+        history.restored.on_task(used, checkpoints, how).map_err(|why| match why {
+            Unrestored::Repeats => format!(
+                "kernel `{kernel}` reads `{path}`, which holds some lines twice: a rollback could \
+                 not tell its tasks' lines from others. Give each partition a file to which nothing \
+                 else adds. {START_AGAIN}"
+            ),
+            Unrestored::Differs(version) => {
+                history.carried.release_input();
+                let then = version.file_len().map_or("was absent".into(), |it| format!("had {it} bytes"));
+                format!(
+                    "kernel `{kernel}` uses `{path}`, which is not as tasks had left it at the \
+                     checkpoint, when it {then}. Something else has changed it, or its copy is gone \
+                     from the job's folder `.stencil-undo-*` in `{folder}`. Put back that folder, or \
+                     the files as they were then. {GO_ON}. To keep the new version instead, export \
+                     the job and resume it"
+                )
+            }
+        })
     }
 
     fn on_task(&mut self, used: &FileUse, kernel: &str, saved: u64) -> Result<(), String> {
@@ -195,6 +260,7 @@ impl Ledger {
         for note in notes {
             match note {
                 FileNote::Barrier | FileNote::Outdated(_) => {}
+                FileNote::Held(paths) => self.undoing.held = paths,
                 FileNote::Awaited(kernels) => self.awaited = (place, kernels),
                 FileNote::InPlace { path, base } => in_place = Some((path, base)),
                 FileNote::Output(path) => {

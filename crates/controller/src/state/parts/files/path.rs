@@ -8,6 +8,7 @@ use stencil_model::{DriverUse, PartitionId, Serial};
 use stencil_protocol::client::{ResultKind, TaskUses};
 
 use super::carried::Carried;
+use super::restored::Restored;
 
 /// A way of using a path. A folder is read by a listing, and added to when its names change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +76,8 @@ pub(super) struct PathHistory {
     /// Unused, but a part of format 1.
     outdated: u64,
     pub carried: Carried,
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    pub restored: Restored,
 }
 
 impl PathHistory {
@@ -173,6 +176,8 @@ impl PathHistory {
         let (DriverUse::Added(version) | DriverUse::Written(version)) = how else { return };
         let from = Serial { block: place, launch: 0 };
         self.left = None;
+        let has_repeats = std::mem::take(&mut self.restored).has_repeats;
+        self.restored.has_repeats = has_repeats && deed == Deed::Add;
         self.expect(from, version.map_or(Expected::Unknown, Expected::Known));
         self.changed_in_loop.take_if(|_| deed == Deed::Write);
         if is_in_loop && version != Some(Version::Absent) {
@@ -255,7 +260,15 @@ impl PathHistory {
         let [is_read, is_written] = [Deed::Read, Deed::Write].map(|it| self.place_of(it).is_some());
         let [_, added, written] = self.by_driver;
         let (changed, changed_by_driver) = (self.changed_by_task(), added.max(written));
-        TaskUses { is_read, is_written, changed, changed_by_driver, version, left: self.left }
+        TaskUses {
+            is_read,
+            is_written,
+            changed,
+            changed_by_driver,
+            version,
+            left: self.left,
+            has_repeats: self.restored.has_repeats,
+        }
     }
 
     /// Why a driver that will skip to the restart point at `point` may not destroy it.

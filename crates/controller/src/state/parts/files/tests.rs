@@ -19,6 +19,7 @@ fn read(block: u64, partition: u32, path: &str, hash: u128) -> FileUse {
         change: None,
         left: None,
         set_up: None,
+        prior: None,
     }
 }
 
@@ -33,7 +34,7 @@ impl Ledger {
 
     fn tasks(&mut self, uses: Vec<FileUse>, saved: u64) -> Result<(), String> {
         let until = uses[0].serial.block + 1;
-        self.on_tasks(uses, (saved, until), &Schema::default())
+        self.on_tasks(uses, (&[saved], until), &Schema::default())
     }
 
     fn driver(&mut self, place: u64, path: &str, how: DriverUse, known: u64) -> Result<(), String> {

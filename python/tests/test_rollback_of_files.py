@@ -1,0 +1,257 @@
+"""A rollback undoes all that tasks have done to files and nothing else, or else the job stops."""
+
+import dbm.dumb
+import functools
+import os
+import shelve
+import shutil
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import pytest
+from support import Cluster, wait_for
+from test_task_files import harmed, in_own_folder, lose_workers, with_no_compiled_code  # noqa: F401
+
+import stencil
+from stencil import TASK, write
+from stencil._shipping.files import unobserved
+
+NATIVE = {
+    "k.f90": """
+integer(c_int) function rewinds(task) bind(C)
+  use stencil
+  type(stencil_task) :: task
+  open(10, file="rewinds", position="append")
+  if (mod(task%iteration, 3) == 0) rewind(10)
+  write(10, "(I1)") task%iteration
+  close(10)
+  open(10, file="stream", position="append", access="stream", form="formatted")
+  write(10, "(I1)", pos=1) task%iteration
+  close(10)
+  rewinds = STENCIL_OK
+end function
+integer(c_int) function in_fortran(task) bind(C)
+  use stencil
+  type(stencil_task) :: task
+  logical :: is_open
+  inquire(11, opened=is_open)
+  if (.not. is_open) open(11, file="log", position="append")
+  write(11, "(I1)") task%iteration
+  in_fortran = STENCIL_OK
+end function
+""",
+    "k.c": """
+#include <stdio.h>
+#include <stencil.h>
+static int add(FILE **file, int mode, stencil_task *task) {
+  if (!*file) setvbuf(*file = fopen("log", "a"), NULL, mode, 4096);
+  fprintf(*file, "%ld\\n", (long)task->iteration);
+  return STENCIL_OK;
+}
+int buffered(stencil_task *task) { static FILE *file; return add(&file, _IOFBF, task); }
+int unbuffered(stencil_task *task) { static FILE *file; return add(&file, _IONBF, task); }
+""",
+}
+
+
+class Lab:
+    """Opens jobs that save only when they must, and harms them."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+
+    def open(self, **options: Any) -> stencil.Job:
+        self._earlier = self._stores()
+        self.job = stencil.Job(cluster=self._cluster.folder, checkpoint_every=3600, **options)
+        self.u = self.job.grid((1,), (1,)).field("u")
+        return self.job
+
+    def roll_back(self) -> None:
+        lose_workers(self._cluster, self.job)
+
+    @unobserved()
+    def _stores(self) -> set[Path]:
+        return {it.resolve() for it in self._cluster.folder.glob("**/undo/*")}
+
+    def store(self) -> Path:
+        [store] = self._stores() - self._earlier
+        return store
+
+
+@pytest.fixture
+def lab(harmed: Cluster) -> Lab:  # noqa: F811
+    return Lab(harmed)
+
+
+@pytest.fixture(scope="module")
+def native(tmp_path_factory: pytest.TempPathFactory) -> Any:
+    folder = tmp_path_factory.mktemp("native")
+    for name, source in NATIVE.items():
+        (folder / name).write_text(source)
+    return stencil.build(*(folder / name for name in NATIVE))
+
+
+def count(u: Any) -> None:
+    u += (number := int(Path("count").read_text()) + 1)
+    Path("count").write_text(str(number))
+
+
+def append(task: Any) -> None:
+    with open("log", "a") as log:
+        print(task.iteration, file=log)
+
+
+def test_a_fortran_file_may_be_opened_to_append_and_then_rewound(job: Any, native: Any) -> None:
+    u = job.grid((1,), (1,)).field("u")
+    for _ in job.steps(6):
+        job.launch(native.rewinds, u)
+    assert [Path(it).read_text().split() for it in ("rewinds", "stream")] == [[*"345"], ["5"]]
+
+
+def test_a_draft_goes_although_the_replay_uses_no_file(lab: Lab) -> None:
+    def draft() -> None:
+        if not os.path.exists(".stencil-lost"):
+            os.close(tempfile.mkstemp(dir=tempfile.mkdtemp(dir="."))[0])
+
+    with lab.open() as job:
+        job.launch(draft)
+        Path(".stencil-lost").touch()
+        lab.roll_back()
+    assert os.listdir() == [".stencil-lost"]
+
+
+def test_modes_and_times_are_put_back(lab: Lab) -> None:
+    def adjust(u: Any) -> None:
+        u += sum(os.stat(it).st_mode & 0o777 for it in "ab") + os.stat("c").st_mtime
+        os.chmod("a", 0o700)
+        with open("b") as file:
+            os.fchmod(file.fileno(), 0o700)
+        os.utime("c", (7, 7))
+
+    os.system("touch -d @5 a b c; chmod 600 a b")
+    with lab.open() as job:
+        job.launch(adjust, write(lab.u))
+        lab.roll_back()
+        assert lab.u.fetch().tolist() == [2 * 0o600 + 5]
+
+
+def test_a_file_that_is_added_to_and_then_rewritten_is_put_back(lab: Lab) -> None:
+    def note(u: Any, task: Any) -> None:
+        with shelve.Shelf(dbm.dumb.open("notes")) as shelf:
+            shelf[str(task.iteration)] = 1
+            u += sum(shelf.values())
+
+    with lab.open() as job:
+        for step in job.steps(4):
+            job.launch(note, write(lab.u), TASK)
+            if step == 0:
+                job.wait()
+        lab.roll_back()
+        assert lab.u.fetch().tolist() == [10]
+
+
+@pytest.mark.parametrize("how", ["reopened", "kept", "buffered", "unbuffered", "in_fortran"])
+def test_a_log_ends_as_in_a_serial_run(lab: Lab, native: Any, how: str) -> None:
+    log = functools.cache(lambda: open("log", "a"))  # noqa: SIM115
+    in_python = {"reopened": append, "kept": lambda task: print(task.iteration, file=log())}
+    with lab.open() as job:
+        launch = (in_python[how], TASK) if how in in_python else (getattr(native, how), lab.u)
+        for step in job.steps(6):
+            job.launch(*launch)
+            if step == 2:
+                assert Path("log").read_text().split() == [*"012"]
+            if step in (1, 4):
+                lab.roll_back()
+    assert Path("log").read_text().split() == [*"012345"]
+
+
+def test_the_script_and_another_program_keep_their_way_to_a_log(lab: Lab) -> None:
+    def add() -> None:
+        os.system("echo task | tee -a own other >/dev/null")
+        if not os.path.exists(".stencil-begun"):
+            Path(".stencil-begun").touch()
+            time.sleep(300)
+
+    def lose_it() -> None:
+        wait_for(Path(".stencil-begun").exists)
+        lab.roll_back()
+
+    with open("other", "a") as other:
+        program = subprocess.Popen("cat", stdin=subprocess.PIPE, stdout=other)
+    with open("own", "a") as own, program, ThreadPoolExecutor() as pool:
+        with lab.open() as job:
+            pool.submit(lose_it)
+            job.launch(add)
+        own.write("later")
+        program.communicate(b"later")
+    assert [Path(it).read_text() for it in ("own", "other")] == ["task\nlater"] * 2
+
+
+@pytest.mark.parametrize("reader", ["kernel", "script"])
+def test_another_programs_line_stays_and_the_job_may_not_read_the_rest(lab: Lab, reader: str) -> None:
+    def read() -> None:
+        Path("log").read_text()
+
+    program = subprocess.Popen(["sh", "-c", "read it; echo $it >>log"], stdin=subprocess.PIPE)
+    with pytest.raises(stencil.Error, match=f"{reader}.*log`.* some lines twice"), lab.open() as job:
+        job.launch(append, TASK)
+        program.communicate(b"note")
+        lab.roll_back()
+        job.launch(append, TASK)
+        job.launch(read) if reader == "kernel" else read()
+    assert Path("log").read_text().split() == ["0", "note", "0", "0"]
+
+
+def rot(store: Path) -> None:
+    [copy] = store.glob("*/*/count")
+    copy.write_bytes(b"7" + copy.read_bytes()[1:])
+
+
+def delete_copy(store: Path) -> None:
+    [copy] = store.glob("*/*/count")
+    copy.unlink()
+
+
+@pytest.mark.parametrize("harm", [rot, delete_copy, shutil.rmtree])
+def test_a_job_stops_if_its_copies_are_lost(lab: Lab, harm: Callable[[Path], None]) -> None:
+    Path("count").write_text("0")
+    why = "count`.* is damaged" if harm is rot else "count`, which is not as tasks had left it"
+    with pytest.raises(stencil.JobFailed, match=why), lab.open() as job:
+        for step in job.steps(4):
+            job.launch(count, write(lab.u))
+            if step == 1:
+                job.wait()
+        with unobserved():
+            harm(lab.store())
+        lab.roll_back()
+
+
+def test_so_it_does_if_the_notes_of_a_log_are(lab: Lab) -> None:
+    with pytest.raises(stencil.JobFailed, match="log`, which is not as"), lab.open() as job:
+        job.launch(append, TASK)
+        with unobserved():
+            shutil.rmtree(lab.store())
+        lab.roll_back()
+
+
+def test_a_job_reads_another_jobs_file_only_once_no_rollback_can_change_it(lab: Lab) -> None:
+    def produce(task: Any) -> None:
+        Path("sst").write_text("again" if os.path.exists(".stencil-lost") else str(task.iteration))
+
+    def consume(u: Any) -> None:
+        u += int(Path("sst").read_text())
+
+    with lab.open(workers=1) as sea:
+        for _ in sea.steps(3):
+            sea.launch(produce, TASK)
+        with lab.open(workers=1) as air:
+            air.launch(consume, write(lab.u))
+            Path(".stencil-lost").touch()
+            lab.roll_back()
+            assert lab.u.fetch().tolist() == [2]
+    assert Path("sst").read_text() == "2"
