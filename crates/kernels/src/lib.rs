@@ -18,6 +18,7 @@ mod view;
 
 use std::sync::Arc;
 
+use stencil_model::files::{Umask, Undoing};
 use stencil_model::{
     CHECKSUM_KERNEL, Kernel, KernelError, KernelLoader, KernelSource, KernelSpec, Registry, Schema,
 };
@@ -151,7 +152,9 @@ impl KernelLoader for Loader {
         self.files.survives_rollback(attempt)
     }
 
-    fn begin_attempt(&self, attempt: u32, undoing: &stencil_model::files::Undoing) {
+    fn begin_attempt(&self, attempt: u32, undoing: &Undoing, umask: Option<&Umask>) {
+        // A worker has one job at a time, whose hosts and programs inherit this.
+        rustix::process::umask(stencil_paths::umask::on_behalf_of(umask).into());
         self.files.begin_attempt(attempt, undoing);
     }
 

@@ -206,6 +206,17 @@ pub fn conflict(uses: &[FileUse]) -> Option<Conflict<'_>> {
     })
 }
 
+/// Which permissions a user's new files lack, and who that user is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Umask {
+    /// The umask itself.
+    pub bits: u32,
+    /// The account's number.
+    pub user: u32,
+    /// Those of its groups.
+    pub groups: Vec<u32>,
+}
+
 /// Where a task stands among its job's checkpoints and attempts. A worker needs this to undo the
 /// task's changes to files, if the task is run again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use crate::files::{FileUse, Lineage, Undoing};
+use crate::files::{FileUse, Lineage, Umask, Undoing};
 use crate::resident::{Peers, Resident};
 use crate::{
     Accumulator, Buffer, FieldId, Halo, Iteration, KernelError, KernelSource, KernelSpec, Launch,
@@ -256,8 +256,8 @@ pub trait KernelLoader: Send + Sync {
         true
     }
 
-    /// Says what the first task of this attempt must undo.
-    fn begin_attempt(&self, _attempt: u32, _undoing: &Undoing) {}
+    /// Says what the first task of this attempt must undo, and for whom its tasks make files.
+    fn begin_attempt(&self, _attempt: u32, _undoing: &Undoing, _umask: Option<&Umask>) {}
 
     /// Deletes what was kept in case the tasks of this [job](Lineage::job) were run again.
     fn forget(&self, _job: u64) {}

@@ -15,6 +15,7 @@ mod gate;
 mod library;
 mod observer;
 pub mod stores;
+pub mod umask;
 mod versions;
 mod wire;
 

@@ -190,6 +190,7 @@ pub enum ToNode {
         name: String,
         driver: Driver,
         has_finished: bool,
+        umask: Option<stencil_model::files::Umask>,
         variables: Option<Variables>,
     },
     /// Kill this job's driver.
@@ -255,8 +256,8 @@ pub enum StoreRequestTarget {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum StoreRequest {
-    /// Make the export's folder, with a draft of these contents.
-    Draft(Arc<Contents>),
+    /// Make the export's folder, with a draft of these contents, for the user with this umask.
+    Draft(Arc<Contents>, Option<stencil_model::files::Umask>),
     /// Write these partitions of a pack from the store to the folder.
     ExportPieces(PackId, Vec<PartitionId>),
     /// Write a page of the record to the folder: these bytes, or else the store's.

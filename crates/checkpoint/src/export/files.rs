@@ -6,8 +6,6 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use stencil_durable::Draft;
-
 use super::{ExportError, Result, damaged, unusable};
 
 /// The version of the export format that this release writes. Raise it by hand when an older release
@@ -99,7 +97,7 @@ pub(super) fn write_whole(path: &Path, parts: &[&[u8]]) -> Result<()> {
 
 fn write_whole_with(path: &Path, produce: impl FnOnce(Sink) -> Result<()>) -> Result<()> {
     let failed = |why| unusable(path, why);
-    let draft = Draft::new(path, 0o666).map_err(failed)?;
+    let draft = super::modes::draft(path).map_err(failed)?;
     produce(&mut |data| draft.file().write_all(data).map_err(failed))?;
     draft.replace_without_syncing_folder().map_err(failed)
 }

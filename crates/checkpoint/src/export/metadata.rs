@@ -59,7 +59,7 @@ pub(super) fn write(export: &Path, description: &Description) -> Result<()> {
         Dimensions { description, lengths: BTreeMap::from([("partition".into(), count)]) };
     let mut arrays = Map::new();
     let write_by_partition = |folder: &Path, items: &[u64], attributes: Value| {
-        std::fs::create_dir_all(folder).map_err(|why| unusable(folder, why))?;
+        super::modes::make_folders(folder, None).map_err(|why| unusable(folder, why))?;
         let (zarr, path) = by_partition(folder, items.len());
         let bytes: Vec<_> = items.iter().flat_map(|item| item.to_le_bytes()).collect();
         if !items.is_empty() {

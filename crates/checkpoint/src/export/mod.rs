@@ -15,6 +15,7 @@ mod folders;
 mod loader;
 mod meshed;
 mod metadata;
+mod modes;
 mod names;
 mod plans;
 mod store_requests;

@@ -98,7 +98,7 @@ impl Export {
             }
         }
         let drafting =
-            [(StoreRequestTarget::Draft, StoreRequest::Draft(Arc::new(contents)))].into();
+            [(StoreRequestTarget::Draft, StoreRequest::Draft(Arc::new(contents), None))].into();
         let sealing = [(StoreRequestTarget::Seal, StoreRequest::Seal)].into();
         Self {
             store_requests: StoreRequests::new(manifest.job(), folder),
@@ -108,6 +108,14 @@ impl Export {
             absent_since_ms: None,
             is_resumable,
         }
+    }
+
+    /// Has it follow a user's umask, in place of the nodes' own.
+    pub fn with_umask(mut self, umask: Option<stencil_model::files::Umask>) -> Self {
+        if let Some(StoreRequest::Draft(_, it)) = self.stages[0].values_mut().next() {
+            *it = umask;
+        }
+        self
     }
 
     /// The export's own folder.

@@ -12,6 +12,7 @@ use stencil_protocol::node::{FromNode, StoreRequest, StoreRequestId};
 use super::arrays::Array;
 use super::files::{self, DESCRIPTION, DRAFT, page_path, sync_folder, write_checked, write_whole};
 use super::folders::{self, is_sealed};
+use super::modes::make_folders;
 use super::stream::Stream;
 use super::{Result, metadata, unusable};
 use crate::disk::sync_parents;
@@ -46,7 +47,9 @@ fn run<D: Disk>(store: &Store<D>, id: &StoreRequestId, store_request: &StoreRequ
             tidy(folder, &folders::read_contents(folder, description)?.description)
         }
         _ if is_sealed(folder)? => Ok(()),
-        StoreRequest::Draft(contents) => draft(folder, contents),
+        StoreRequest::Draft(contents, umask) => {
+            draft(folder, contents, stencil_paths::umask::on_behalf_of(umask.as_ref()))
+        }
         StoreRequest::ExportPieces(pack, partitions) => with_array(folder, pack.field, |array| {
             let geometry = array.geometry_with(&vec![0; array.partitions.len()])?;
             for &partition in partitions {
@@ -80,10 +83,11 @@ fn with_array(folder: &Path, field: FieldId, work: impl FnOnce(Array) -> Result<
     work(Array::new(folder, &description, field.index()))
 }
 
-fn draft(folder: &Path, contents: &Contents) -> Result<()> {
-    let create = |path: &Path| fs::create_dir_all(path).map_err(|why| unusable(path, why));
+fn draft(folder: &Path, contents: &Contents, umask: u32) -> Result<()> {
+    let create = |path: &Path| make_folders(path, None).map_err(|why| unusable(path, why));
     // What earlier tries have left may be all that fills the disk.
     remove_earlier(folder, folders::remove_unfinished);
+    make_folders(folder, Some(umask)).map_err(|why| unusable(folder, why))?;
     create(&folder.join("stencil"))?;
     for array in arrays(folder, &contents.description) {
         let is_staged = Array::needs_assembly(array.field);

@@ -14,6 +14,7 @@ fn spec(checkpoint_every_ms: Option<u64>, work_lost_max_ms: u64) -> JobSpec {
         iterations: None,
         checkpoint_every_ms,
         work_lost_max_ms: Some(work_lost_max_ms),
+        umask: None,
         templates: true,
         balance: false,
         placement: Default::default(),

@@ -106,7 +106,7 @@ impl Cluster {
     /// Becomes the driver of a new job, or takes over the live one of that name. See [`job_spec`].
     pub fn open(&self, spec: JobSpec) -> Result<Job> {
         let (expected, driver, name) = (spec.iterations, Key::Fresh.resolve(), spec.name.clone());
-        let spec = spec::with_environment(spec);
+        let spec = spec::with_umask(spec::with_environment(spec));
         let is_submitted = spec.submission.is_some();
         let (reply, connection) = self.ask_as_driver(&name, Request::Open(driver, spec))?;
         let Reply::Opened(opened) = reply else { return Err(unexpected(&reply)) };
@@ -128,6 +128,7 @@ impl Cluster {
 
     /// Starts a job whose driver the cluster runs, and runs again if it dies.
     pub fn submit(&self, spec: JobSpec, driver: Driver, key: Key) -> Result<()> {
+        let spec = spec::with_umask(spec);
         self.apply(key, |key| Request::Submit { key, spec, driver })
     }
 
@@ -164,6 +165,7 @@ impl Cluster {
             name: name.to_owned(),
             folder: folder.to_owned(),
             how: when,
+            umask: Some(stencil_paths::umask::own()),
         })
     }
 
@@ -176,7 +178,7 @@ impl Cluster {
         driver: Option<Driver>,
         key: Key,
     ) -> Result<()> {
-        let (spec, origin) = (spec::with_rerun(spec), Box::new(origin));
+        let (spec, origin) = (spec::with_umask(spec::with_rerun(spec)), Box::new(origin));
         self.apply(key, |key| Request::Resume { key, spec, origin, driver })
     }
 

@@ -13,6 +13,7 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
         iterations: None,
         checkpoint_every_ms: None,
         work_lost_max_ms: None,
+        umask: None,
         templates: true,
         balance: true,
         placement: Default::default(),
@@ -50,6 +51,11 @@ pub(super) fn with_environment(spec: JobSpec) -> JobSpec {
         ghost_zones,
         ..spec
     })
+}
+
+/// Has the job's files follow this process's umask.
+pub(super) fn with_umask(spec: JobSpec) -> JobSpec {
+    JobSpec { umask: Some(stencil_paths::umask::own()), ..spec }
 }
 
 /// Notes if a batch script is running this process again.

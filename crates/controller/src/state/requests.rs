@@ -115,14 +115,16 @@ impl State {
                 drop(self.excluded.insert(machine, Exclusion::Drained))
             }
             Request::Drain { machine, .. } => drop(self.excluded.remove(&machine)),
-            Request::Export { name, folder, how: when, .. } => {
+            Request::Export { name, folder, how: when, umask, .. } => {
                 let mut outcome = Ok(());
                 if let Some(id) = self.shelved_as(&name) {
-                    self.change_shelved(id, |job| outcome = job.want_export(key, folder, when, cx));
+                    self.change_shelved(id, |job| {
+                        outcome = job.want_export(key, folder, when, umask, cx)
+                    });
                 } else {
                     let id = self.live_job(&name).map_err(|it| self.name_kept_job(&name, it))?.id;
                     self.change_job(id, cx, |job, cx| {
-                        outcome = job.want_export(key, folder, when, cx)
+                        outcome = job.want_export(key, folder, when, umask, cx)
                     });
                 }
                 outcome?;

@@ -12,7 +12,13 @@ use crate::Command;
 use crate::state::{Ask, Exported, JobOp, Op};
 
 fn export(key: u128, folder: &str, how: Exporting) -> Request {
-    Request::Export { key: RetryKey(key), name: "job".into(), folder: folder.into(), how }
+    Request::Export {
+        key: RetryKey(key),
+        name: "job".into(),
+        folder: folder.into(),
+        how,
+        umask: None,
+    }
 }
 
 fn receipt(world: &mut World, key: u128) -> Option<Receipt> {

@@ -26,7 +26,9 @@ fn a_failed_job_can_be_exported_for_as_long_as_its_checkpoint_is_kept() {
     driver.say(&mut world, FromDriver::Fail("a mistake".into()));
     end_many_others(&mut world);
     let (name, folder) = ("job".into(), "/x".into());
-    world.order(|key| Request::Export { key, name, folder, how: Exporting::Once }).unwrap();
+    world
+        .order(|key| Request::Export { key, name, folder, how: Exporting::Once, umask: None })
+        .unwrap();
     assert_eq!(remembered(&mut world), 129);
 }
 

@@ -142,6 +142,7 @@ mod seeded {
                 name: name(),
                 folder: "/export".into(),
                 how: Exporting::Every(50),
+                umask: None,
             },
             Request::Submit { key: RetryKey(105), spec: spec("other"), driver },
             Request::Open(RetryKey(106), hasty()),

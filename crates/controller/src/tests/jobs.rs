@@ -163,6 +163,7 @@ fn a_job_that_is_retried_is_still_exported_from_time_to_time() {
         name: "job".into(),
         folder: "/x".into(),
         how: Exporting::Every(0),
+        umask: None,
     });
     assert!(exports_while(&mut driver, &mut world));
     driver.say(&mut world, FromDriver::Fail("a mistake".into()));

@@ -43,7 +43,7 @@ fn an_export_is_cut_at_the_next_restart_point_although_more_is_logged() {
     world.run(500);
     let before = world.job("job").iteration.0;
     let (name, folder, how) = ("job".into(), "/x".into(), Exporting::Once);
-    world.order(|key| Request::Export { key, name, folder, how }).unwrap();
+    world.order(|key| Request::Export { key, name, folder, how, umask: None }).unwrap();
     world.stall_worker(0);
     driver.iterate(&mut world, 3);
     driver.issue(&mut world, vec![restart_point()]);
@@ -98,7 +98,7 @@ fn an_export_is_cut_inside_an_iteration_whose_end_does_not_come() {
     driver.issue(&mut world, vec![Statement::Block(Block { ends_iteration: false, ..block })]);
     world.run(3000);
     let (name, folder, how) = ("job".into(), "/x".into(), Exporting::Once);
-    world.order(|key| Request::Export { key, name, folder, how }).unwrap();
+    world.order(|key| Request::Export { key, name, folder, how, umask: None }).unwrap();
     for _ in 0..45 {
         world.run(1000);
         world.run_store_requests();

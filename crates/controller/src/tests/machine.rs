@@ -121,7 +121,7 @@ impl Machine {
             ToNode::StartDriver { job, .. } => _ = self.drivers.insert(job),
             ToNode::StopDriver(job) => _ = self.drivers.remove(&job),
             ToNode::Store(StoreOrder::Request(id, request)) => {
-                if let StoreRequest::Draft(contents) = request {
+                if let StoreRequest::Draft(contents, _) = request {
                     self.draft = Some(contents.description.clone());
                 }
                 self.store_requests.push(id);

@@ -47,6 +47,7 @@ fn is_exported_during(world: &mut World, mut fault: impl FnMut(&mut World)) -> b
         name: "job".into(),
         folder: "/x".into(),
         how: Exporting::Once,
+        umask: None,
     });
     for _ in 0..12 {
         fault(world);

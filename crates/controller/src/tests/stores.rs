@@ -22,7 +22,7 @@ fn saves_within(world: &mut World, driver: &mut Driver, seconds: u64) -> bool {
 
 fn ask_for_export(world: &mut World) {
     let (key, name, folder) = (RetryKey(9001), "job".into(), "/x".into());
-    world.send(Request::Export { key, name, folder, how: Exporting::Once });
+    world.send(Request::Export { key, name, folder, how: Exporting::Once, umask: None });
 }
 
 /// Whether the export ends well within a minute.

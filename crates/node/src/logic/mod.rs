@@ -75,6 +75,7 @@ pub enum Action {
         name: String,
         driver: Driver,
         has_finished: bool,
+        umask: Option<stencil_model::files::Umask>,
         variables: Option<Variables>,
     },
     /// Kill this job's driver, and do not report its end.
@@ -250,7 +251,15 @@ impl Node {
                 actions.push_back(Action::Store(StoreOrder::Confirm(self.last_check)));
             }
             ToNode::Store(order) => actions.push_back(Action::Store(order)),
-            ToNode::StartDriver { job, incarnation, name, driver, has_finished, variables } => {
+            ToNode::StartDriver {
+                job,
+                incarnation,
+                name,
+                driver,
+                has_finished,
+                umask,
+                variables,
+            } => {
                 if self.drivers.start(job) {
                     actions.push_back(Action::StartDriver {
                         job,
@@ -258,6 +267,7 @@ impl Node {
                         name,
                         driver,
                         has_finished,
+                        umask,
                         variables,
                     });
                 }

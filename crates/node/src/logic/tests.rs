@@ -258,6 +258,7 @@ fn a_driver_that_lost_the_cluster_is_run_again() {
         name: "j".into(),
         driver: Driver { files: vec![], command: vec![] },
         has_finished: false,
+        umask: None,
         variables: None,
     };
     let refused = DriverEnd::Exited(3, String::new());
@@ -297,6 +298,7 @@ fn a_new_leader_hears_of_a_driver_that_ended_since_its_hello() {
             name: "j".into(),
             driver,
             has_finished: false,
+            umask: None,
             variables: None,
         },
     );

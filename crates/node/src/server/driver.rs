@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use rustix::io::Errno;
 use rustix::process::{Signal, set_parent_process_death_signal};
+use stencil_model::files::Umask;
 use stencil_net::{Access, Role};
 use stencil_protocol::environment::Variables;
 use stencil_protocol::node::{Driver, DriverEnd, DriverRefusal, Printer};
@@ -36,22 +37,21 @@ pub(super) async fn run(
     name: String,
     driver: Driver,
     has_finished: bool,
-    variables: Option<Variables>,
+    setting: (Option<Umask>, Option<Variables>),
     controllers: Vec<String>,
 ) {
     let program = driver.command.first().cloned().unwrap_or_default();
-    let end =
-        live(&shared, (job, incarnation), &name, driver, has_finished, variables, controllers)
-            .await
-            .unwrap_or_else(|error| {
-                tracing::error!(job = name, %error, "cannot run a driver");
-                let why = format!("cannot run `{program}` on {}: {error}", shared.config.machine);
-                if is_machines_fault(&error) {
-                    DriverEnd::NoRoom
-                } else {
-                    DriverEnd::Exited(BAD_INPUT, why)
-                }
-            });
+    let end = live(&shared, (job, incarnation), &name, driver, has_finished, setting, controllers)
+        .await
+        .unwrap_or_else(|error| {
+            tracing::error!(job = name, %error, "cannot run a driver");
+            let why = format!("cannot run `{program}` on {}: {error}", shared.config.machine);
+            if is_machines_fault(&error) {
+                DriverEnd::NoRoom
+            } else {
+                DriverEnd::Exited(BAD_INPUT, why)
+            }
+        });
     if !matches!(end, DriverEnd::Exited(..)) {
         tokio::time::sleep(RETRY_DELAY).await;
     }
@@ -76,7 +76,7 @@ async fn live(
     name: &str,
     driver: Driver,
     has_finished: bool,
-    variables: Option<Variables>,
+    (umask, variables): (Option<Umask>, Option<Variables>),
     controllers: Vec<String>,
 ) -> io::Result<DriverEnd> {
     let home = shared.config.data_dir.join("drivers").join(job.to_string());
@@ -103,12 +103,16 @@ async fn live(
     let (lifeline, killer) = start_group_killer(shared).await?;
     command.process_group(killer.id().unwrap_or_default() as i32).stdin(Stdio::null());
     command.kill_on_drop(true);
+    let umask = stencil_paths::umask::on_behalf_of(umask.as_ref());
     // The group's killer may be killed together with the node, as `stencil down` does. The signal comes when
     // this thread ends, and the node's event loop keeps to one thread.
-    // SAFETY: between fork and exec it makes one system call, and allocates nothing.
+    // SAFETY: between fork and exec it makes two system calls, and allocates nothing.
     #[allow(unsafe_code)]
     unsafe {
-        command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?))
+        command.pre_exec(move || {
+            rustix::process::umask(umask.into());
+            Ok(set_parent_process_death_signal(Some(Signal::KILL))?)
+        })
     };
     command.current_dir(home.join("work"));
     command.env("STENCIL_CLUSTER", home.join("cluster")).env("STENCIL_JOB", name);

@@ -82,7 +82,14 @@ pub enum Request {
     Drain { key: RetryKey, machine: MachineName, drained: bool },
     /// Export the named job to this folder, once or from time to time. Answered by `Accepted`; its
     /// receipt says how it went.
-    Export { key: RetryKey, name: String, folder: String, how: Exporting },
+    Export {
+        key: RetryKey,
+        name: String,
+        folder: String,
+        how: Exporting,
+        #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+        umask: Option<stencil_model::files::Umask>,
+    },
     /// Make a job from this export. Answered by `Accepted`. The cluster runs `driver` for it, if
     /// that is given, and otherwise the job waits for one.
     Resume { key: RetryKey, spec: JobSpec, origin: Box<Origin>, driver: Option<Driver> },

@@ -51,6 +51,9 @@ pub struct JobSpec {
     /// The most progress that a failure may undo, whatever that costs. If `None`, the job aims for
     /// a minute as far as that is cheap, and is never held back for a checkpoint.
     pub work_lost_max_ms: Option<u64>,
+    /// That of its user, which its files follow. The client fills it in.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    pub umask: Option<stencil_model::files::Umask>,
     /// Whether recurring blocks become templates.
     pub templates: bool,
     /// Whether partitions move to even out measured load.

@@ -122,6 +122,7 @@ impl Harness {
             let join = Join {
                 incarnation: Default::default(),
                 debugging: None,
+                umask: None,
                 began_ms: 0,
                 undoing: Default::default(),
                 assignment,

@@ -196,7 +196,8 @@ fn export_of(
     let id = job.exports.next_id(checkpoint, iteration);
     // A fallback was described before the runs that have begun since.
     contents.description.ancestors = job.exports.ancestors(id);
-    let export = Box::new(Export::new(folder, id, manifest, contents, page));
+    let export = Export::new(folder, id, manifest, contents, page);
+    let export = Box::new(export.with_umask(job.exports.umask(folder)));
     let written =
         WrittenExport { checkpoint, iteration, inside_iteration, folder: export.folder().into() };
     Work::Exporting { export, request, written }

@@ -123,6 +123,7 @@ impl Hosting {
                 name: job.spec.name.clone(),
                 driver: submitted.clone(),
                 has_finished: job.history.finished,
+                umask: job.spec.umask.clone(),
                 variables: first_variables(job),
             };
             out.tell_node(conn, start);

@@ -369,6 +369,7 @@ impl Ranks {
             templates,
             restore,
             debugging,
+            umask: job.spec.umask.clone(),
             began_ms: job.run.placed_ms,
             undoing: job.files.ledger().undoing.clone(),
         });

@@ -266,12 +266,14 @@ impl Job {
         key: RetryKey,
         folder: String,
         how: Exporting,
+        umask: Option<stencil_model::files::Umask>,
         cx: &Applying,
     ) -> Result<(), Refusal> {
         let from = self.committed.statement;
         self.exports.want(folder, how, from, cx.time_ms).map_err(Refusal::Invalid)?;
         if how != Exporting::Stop {
             self.exports.add_receipt(key, Receipt::Exporting);
+            self.exports.set_umask(how, umask);
         }
         Ok(())
     }

@@ -175,6 +175,7 @@ impl Job {
                 iterations: asked.iterations.or(spec.iterations),
                 checkpoint_every_ms: asked.checkpoint_every_ms.or(spec.checkpoint_every_ms),
                 work_lost_max_ms: asked.work_lost_max_ms.or(spec.work_lost_max_ms),
+                umask: asked.umask.clone().filter(|_| is_submitted).or(spec.umask),
                 templates: asked.templates && spec.templates,
                 balance: asked.balance && spec.balance,
                 placement: spec.placement,

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use stencil_model::files::Umask;
 use stencil_model::{Iteration, StatementId};
 use stencil_protocol::CheckpointId;
 use stencil_protocol::client::{Exporting, Origin, Receipt, RetryKey};
@@ -42,6 +43,9 @@ pub(crate) struct Exports {
     earlier_runs: VecDeque<ExportId>,
     /// The oldest first.
     receipts: VecDeque<(RetryKey, Receipt)>,
+    /// The umask of whoever last asked for one export, and for periodic ones.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    umasks: [Option<Umask>; 2],
 }
 
 /// An export that needs a fresh checkpoint.
@@ -115,6 +119,16 @@ impl Exports {
             || ids.is_some_and(|(asked, origin)| asked.repeats(&origin))
             || (Path::new(&origin.folder).ancestors().take(2).any(is_named)
                 && description.id.is_some_and(is_own))
+    }
+
+    pub fn set_umask(&mut self, how: Exporting, umask: Option<Umask>) {
+        self.umasks[usize::from(matches!(how, Exporting::Every(_)))] = umask;
+    }
+
+    /// The one that an export to `folder` follows.
+    pub fn umask(&self, folder: &str) -> Option<Umask> {
+        let is_periodic = self.periodic.as_ref().is_some_and(|it| it.0 == folder);
+        self.umasks[usize::from(is_periodic)].clone()
     }
 
     pub fn receipt(&self, key: RetryKey) -> Option<&Receipt> {

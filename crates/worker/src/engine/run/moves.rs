@@ -204,6 +204,7 @@ mod tests {
             templates: Vec::new(),
             restore: Vec::new(),
             debugging: None,
+            umask: None,
             began_ms: 0,
             undoing: Default::default(),
         };

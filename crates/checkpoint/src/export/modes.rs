@@ -1,0 +1,39 @@
+//! The permissions of an export. Its folder follows its user's umask, and all in it follows that folder.
+
+use std::fs::{self, DirBuilder, Permissions};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::path::Path;
+
+use stencil_durable::Draft;
+
+/// Makes a folder and those around it that are missing. With no `umask`, each is like its parent.
+pub(super) fn make_folders(folder: &Path, umask: Option<u32>) -> io::Result<()> {
+    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
+    make_folders(parent, umask)?;
+    let mode = match umask {
+        _ if has_default_acl(parent) => None,
+        Some(bits) => Some(0o777 & !bits),
+        None => Some(0o777 & parent.metadata()?.mode()),
+    };
+    if let Err(error) = DirBuilder::new().mode(mode.unwrap_or(0o777)).create(folder) {
+        return if folder.is_dir() { Ok(()) } else { Err(error) };
+    }
+    // The node's own umask may have taken more away. Some file systems have no modes to set.
+    let made = folder.metadata()?.mode();
+    if let Some(mode) = mode.filter(|it| it & !made != 0) {
+        _ = fs::set_permissions(folder, Permissions::from_mode(made | mode));
+    }
+    Ok(())
+}
+
+/// Begins a file that those may read and write who may do so with its folder.
+pub(super) fn draft(path: &Path) -> io::Result<Draft> {
+    let mode = 0o666 & path.parent().unwrap_or(path).metadata()?.mode();
+    Draft::new(path, mode).inspect(|it| _ = it.file().set_permissions(Permissions::from_mode(mode)))
+}
+
+/// Such a list takes the place of any umask.
+fn has_default_acl(folder: &Path) -> bool {
+    rustix::fs::getxattr(folder, "system.posix_acl_default", &mut [0_u8; 0]).is_ok_and(|it| it > 0)
+}
