@@ -5,6 +5,7 @@ import functools
 import os
 import shelve
 import shutil
+import signal
 import subprocess
 import tempfile
 import time
@@ -14,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from support import Cluster, wait_for
+from support import Cluster, run, wait_for
 from test_task_files import harmed, in_own_folder, lose_workers, with_no_compiled_code  # noqa: F401
 
 import stencil
@@ -38,10 +39,9 @@ end function
 integer(c_int) function in_fortran(task) bind(C)
   use stencil
   type(stencil_task) :: task
-  logical :: is_open
-  inquire(11, opened=is_open)
-  if (.not. is_open) open(11, file="log", position="append")
-  write(11, "(I1)") task%iteration
+  integer, save :: unit = 0
+  if (unit == 0) open(newunit=unit, file="log", position="append")
+  write(unit, "(I1)") task%iteration
   in_fortran = STENCIL_OK
 end function
 """,
@@ -193,12 +193,17 @@ def test_the_script_and_another_program_keep_their_way_to_a_log(lab: Lab) -> Non
 
 
 @pytest.mark.parametrize("reader", ["kernel", "script"])
-def test_another_programs_line_stays_and_the_job_may_not_read_the_rest(lab: Lab, reader: str) -> None:
+def test_another_programs_line_stays_and_the_job_may_not_read_the_rest(
+    lab: Lab, reader: str
+) -> None:
     def read() -> None:
         Path("log").read_text()
 
     program = subprocess.Popen(["sh", "-c", "read it; echo $it >>log"], stdin=subprocess.PIPE)
-    with pytest.raises(stencil.Error, match=f"{reader}.*log`.* some lines twice"), lab.open() as job:
+    with (
+        pytest.raises(stencil.Error, match=f"{reader}.*log`.* some lines twice"),
+        lab.open() as job,
+    ):
         job.launch(append, TASK)
         program.communicate(b"note")
         lab.roll_back()
@@ -239,7 +244,11 @@ def test_so_it_does_if_the_notes_of_a_log_are(lab: Lab) -> None:
         lab.roll_back()
 
 
-def test_a_job_reads_another_jobs_file_only_once_no_rollback_can_change_it(lab: Lab) -> None:
+def test_a_job_reads_another_jobs_file_only_once_no_rollback_can_change_it(
+    own_cluster: Cluster,
+) -> None:
+    lab = Lab(own_cluster)
+
     def produce(task: Any) -> None:
         Path("sst").write_text("again" if os.path.exists(".stencil-lost") else str(task.iteration))
 
@@ -255,3 +264,75 @@ def test_a_job_reads_another_jobs_file_only_once_no_rollback_can_change_it(lab: 
             lab.roll_back()
             assert lab.u.fetch().tolist() == [2]
     assert Path("sst").read_text() == "2"
+
+
+COUNTS = """
+import os, sys, stencil
+from pathlib import Path
+path, last = Path(sys.argv[1]), int(sys.argv[2])
+def count(u, task):
+    u += (number := int(path.read_text()) + 1)
+    path.write_text(str(number))
+    if task.iteration == 2 and os.path.exists(".stencil-kill"):
+        os.remove(".stencil-kill")
+        os.kill(os.getppid(), 9)
+with stencil.Job("counts", checkpoint_every=3600) as job:
+    u = job.grid((1,), (1,)).field("u")
+    for step in job.steps(6):
+        job.launch(count, stencil.write(u), stencil.TASK)
+        if step == last:
+            job.wait()
+            os.kill(os.getpid(), 9)
+    print(u.fetch()[0])
+"""
+
+
+def test_a_hidden_folder_of_the_home_folder_is_put_back(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("HOME", os.path.abspath("home"))
+    (path := Path.home() / ".model/count").parent.mkdir(parents=True)
+    path.write_text("0")
+    Path("model.py").write_text(COUNTS)
+    Path(".stencil-kill").touch()
+    with Cluster(Path("cluster").absolute(), machines=3, cores=1) as cluster:
+        assert cluster.run("run", "model.py", "--", path, -1)[0] == "21.0\n"
+
+
+@pytest.mark.parametrize("has_finished", [False, True])
+def test_a_cluster_that_is_put_back_from_a_copy_repeats_no_update(has_finished: bool) -> None:
+    def drive(last: int, code: int) -> tuple[str, str]:
+        with cluster:
+            return run("run", "--cluster", "lab", "model.py", "--", "count", last, code=code)
+
+    cluster = Cluster(Path("lab").absolute(), machines=3, cores=1)
+    Path("count").write_text("0")
+    Path("model.py").write_text(COUNTS)
+    drive(1, -signal.SIGKILL)
+    subprocess.run(["cp", "-a", "lab", "copy"], check=True)
+    drive(*((-1, 0) if has_finished else (3, -signal.SIGKILL)))
+    # A node deletes them soon after the job's end, unless it is stopped first.
+    for store in [it.resolve() for it in Path("lab").glob("*/undo/*") if has_finished]:
+        shutil.rmtree(store, ignore_errors=True)
+    shutil.rmtree("lab")
+    os.rename("copy", "lab")
+    if has_finished:
+        assert "count`" in drive(-1, 1)[1]
+    else:
+        assert drive(-1, 0)[0] == "21.0\n"
+
+
+def test_an_audit_prints_nothing_through_the_streams_of_cpp() -> None:
+    Path("k.cpp").write_text("""#include <iostream>
+    #include <stencil.h>
+    extern "C" int step(stencil_task *task) {
+      static volatile long work;
+      work = task->iteration;
+      return std::cout << work << std::endl ? STENCIL_OK : 1;
+    }""")
+    Path("model.py").write_text("""if True:
+    import stencil
+    kernels = stencil.build("k.cpp")
+    with stencil.Job(reference=True) as job:
+        u = job.grid((1,), (1,)).field("u")
+        for _ in job.steps(4):
+            job.launch(kernels.step, stencil.write(u))""")
+    assert run("run", "--reference", "model.py")[0].split() == [*"0123"]

@@ -328,7 +328,8 @@ EXPORT void stencil_paths_report_open_files(void) {
         struct descriptor *it = find(file);
         if (!it || it->owner != current_owner() || !is_current(file, it)) continue;
         if (it->stream) replaced_fflush(it->stream);
-        if (it->flush_units) it->flush_units(NULL);
+        // A flush of all units leaves out those that `newunit` has given.
+        if (it->flush_units) it->flush_units(&it->unit);
         it->is_announced = false;
         // A unit that is unwritten even now is an input. Anything else may hide a buffer.
         if (it->state == UNWRITTEN && it->flush_units) continue;

@@ -126,6 +126,7 @@ struct descriptor {
     off_t first_length, reported_offset;
     FILE *stream;
     void (*flush_units)(const int *);
+    int unit;
 };
 
 // Begins to follow a descriptor. Returns null unless it is a regular file.
@@ -144,4 +145,6 @@ extern __thread struct fortran_opening {
     // That of its run-time library, or null outside such a statement.
     void (*flush_units)(const int *);
     bool appends_text;
+    // A `newunit` is chosen only in the course of the statement.
+    const int32_t *unit;
 } fortran_opening;

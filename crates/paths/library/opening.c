@@ -51,6 +51,7 @@ int open_noted(int folder, const char *path, int flags, mode_t mode) {
     int file = ORIGINAL(openat)(folder, path, flags, mode);
     struct descriptor *tracked = track(file, state);
     if (tracked) tracked->flush_units = fortran_opening.flush_units;
+    if (tracked && fortran_opening.unit) tracked->unit = *fortran_opening.unit;
     if (tracked && is_fortran_log) tracked->is_fortran_log = tracked->is_unread = true;
     return file;
 }

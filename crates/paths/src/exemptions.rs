@@ -18,6 +18,14 @@ const MACHINE_STATE: [&str; 3] = ["/var/cache", "/var/db", "/var/lib"];
 /// How the names of folders begin that hold packages, caches or Stencil's workspaces anywhere.
 const NAMES: [&str; 5] = ["site-packages", "dist-packages", "__pycache__", ".stencil", ".job-"];
 
+/// Other processes use these at any time, so no rollback may touch them: what a machine keeps while
+/// it runs, and the caches and settings of well-known programs in the home folder.
+const IN_COMMON_USE: [&str; 2] = ["/run", "/var/cache"];
+const OF_PROGRAMS: [&str; 10] = [
+    ".cache", ".ccache", ".conda", ".cupy", ".ipython", ".julia", ".jupyter", ".nv", ".ssh",
+    ".triton",
+];
+
 /// The home folder as it is named, and as it really is.
 static HOMES: LazyLock<Vec<PathBuf>> = LazyLock::new(|| {
     let named = std::env::home_dir();
@@ -46,6 +54,18 @@ pub fn is_exempt(path: &Path, working_directory: &Path) -> bool {
     }
     let mut folders = path.ancestors().take_while(|&it| Some(it) != data);
     folders.any(|it| is_exempt_root(it) && !working_directory.starts_with(it))
+}
+
+/// Whether a task's change to an exempt path may be to the job's own data, and so must be undone.
+pub(crate) fn may_hold_data(path: &Path) -> bool {
+    let is_of_software = |it: &Path| {
+        let (name, parent) = (it.file_name().unwrap_or_default(), it.parent());
+        is_exempt_name(name)
+            || (OF_PROGRAMS.iter().any(|it| name == *it)
+                && HOMES.iter().any(|it| Some(&**it) == parent))
+    };
+    !VIRTUAL.iter().chain(&IN_COMMON_USE).any(|it| path.starts_with(it))
+        && !path.ancestors().any(is_of_software)
 }
 
 /// The one name of an absolute path, as far as its folders go. A link at its end is not followed,

@@ -11,7 +11,7 @@ use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType};
 use rustix::rand::{GetRandomFlags, getrandom};
 
-use crate::exemptions::{is_exempt, resolve};
+use crate::exemptions::{is_exempt, may_hold_data, resolve};
 use crate::library::{self, Functions};
 use crate::wire::{Access, Answer, Call, Message, Notice, RawCall};
 
@@ -24,6 +24,11 @@ const LINKS_MAX: usize = 40;
 pub trait Handler: Send + 'static {
     /// Answers a call whose path is not [exempt](is_exempt). No program is exempt.
     fn on_call(&mut self, call: &Call) -> Answer;
+
+    /// Whether it is also to be given such a call on an exempt path, if a job could keep data there.
+    fn hears_exempt(&mut self, _access: Access) -> bool {
+        false
+    }
 
     /// Hears a notice from the process `pid`. The result matters only for a [`Notice::Message`]
     /// and a [`Notice::Adding`].
@@ -148,7 +153,9 @@ fn decide(call: &RawCall<'_>, given: &Path, pid: u32, handler: &mut dyn Handler)
     if start == working_directory && start.starts_with("/proc") {
         handler.on_notice(Notice::Lost(path), pid);
     }
-    let is_ignored = |it: &Path| access != Access::Run && is_exempt(it, working_directory);
+    let is_unwatched = |it: &Path| access != Access::Run && is_exempt(it, working_directory);
+    let hears_exempt = handler.hears_exempt(access);
+    let is_ignored = |it: &Path| is_unwatched(it) && !(hears_exempt && may_hold_data(it));
     // A cache in the home folder stays exempt if it is a link to another disk.
     let is_plain = !given.components().any(|it| it == Component::ParentDir);
     if !given.is_absolute() || (is_plain && is_ignored(given)) {
@@ -160,7 +167,7 @@ fn decide(call: &RawCall<'_>, given: &Path, pid: u32, handler: &mut dyn Handler)
         let folders = Vec::from_iter(given.ancestors().skip(1));
         let links = folders.into_iter().rev().filter(|it| it.is_symlink()).map(resolve);
         for path in links.filter(|it| !is_exempt(it, working_directory)) {
-            handler.on_call(&Call { access: Access::Look, path, pid });
+            handler.on_call(&Call { access: Access::Look, path, pid, is_exempt: false });
         }
         path = resolve(given);
     }
@@ -169,10 +176,11 @@ fn decide(call: &RawCall<'_>, given: &Path, pid: u32, handler: &mut dyn Handler)
     for _ in 0..LINKS_MAX {
         let is_past_link = follows_link && access.is_change() && path.is_symlink();
         let access = if is_past_link { Access::Look } else { access };
+        let is_exempt = is_unwatched(&path) || (is_plain && is_unwatched(given));
         let answer = match is_ignored(&path) {
             true if !is_diverted => break,
             true => return Answer::Redirect(path),
-            false => handler.on_call(&Call { access, path: path.clone(), pid }),
+            false => handler.on_call(&Call { access, path: path.clone(), pid, is_exempt }),
         };
         let place = match &answer {
             Answer::Through(gate) if is_diverted => return Answer::Redirect(gate.to(&path)),

@@ -73,3 +73,14 @@ pub fn if_there<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         other => other.map(Some),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_store_keeps_its_place_when_a_folder_further_out_becomes_writable() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = folder.path().join("own/.stencil-store");
+        std::fs::create_dir_all(&store).unwrap();
+        assert_eq!(super::outermost(&folder.path().join("own/out"), ".stencil-store"), Some(store));
+    }
+}

@@ -53,6 +53,8 @@ pub struct Call {
     pub path: PathBuf,
     /// The process that makes it.
     pub pid: u32,
+    /// Whether the path is exempt, and the handler has [asked](crate::Handler::hears_exempt) for such.
+    pub is_exempt: bool,
 }
 
 /// What becomes of a [`Call`].

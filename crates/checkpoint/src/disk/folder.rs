@@ -119,3 +119,15 @@ impl Disk for Folder {
         File::open(&self.path)?.sync_all()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rustix::io::Errno;
+
+    #[test]
+    fn a_full_disk_fails_the_sync_of_a_parent_and_a_closed_folder_does_not() {
+        let passes = |error: Errno| super::unless_untouched(Err(error.into())).is_ok();
+        assert_eq!([Errno::NOSPC, Errno::DQUOT, Errno::STALE, Errno::IO].map(passes), [false; 4]);
+        assert_eq!([Errno::ACCESS, Errno::ROFS, Errno::INVAL].map(passes), [true; 3]);
+    }
+}

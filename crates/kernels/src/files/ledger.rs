@@ -99,6 +99,11 @@ impl Context {
         outcome.map(|()| _ = self.job.unrestored.compare_exchange(due, 0, Relaxed, Relaxed))
     }
 
+    /// Whether an attempt may have come before the task's.
+    pub fn is_replay(&self) -> bool {
+        self.undo.as_ref().is_some_and(|it| it.lineage.attempt > 0)
+    }
+
     pub fn take_unsynced(&mut self) -> Option<String> {
         self.unsynced.take()
     }

@@ -1,6 +1,7 @@
 //! Answers the calls of one thread's tasks, and judges each task as it ends.
 #![allow(unsafe_code)]
 
+use std::collections::BTreeSet;
 use std::mem::take;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use stencil_model::files::Lineage;
 use stencil_model::{KernelError, PartitionId, Schema};
 use stencil_paths::{Access, Answer, Call, Notice};
 
+use super::copy::is_writable;
 use super::fence::AttemptCheck;
 use super::kept::KeptFiles;
 use super::ledger::{Context, JobFiles, Ledger, Noted};
@@ -55,6 +57,8 @@ pub struct Monitor {
     /// Whether anything has been heard since the last task was judged.
     has_news: bool,
     ledger: Ledger,
+    /// Those of its paths that are exempt. Changes there are undone, but are held to no rules.
+    exempt: BTreeSet<PathBuf>,
     set_up: Option<SetUp>,
     /// What the task's finished set-up calls have used.
     noted: Vec<Noted>,
@@ -121,11 +125,24 @@ impl Monitor {
         locked.finish(outcome)
     }
 
-    pub fn on_call(&mut self, &Call { access, ref path, .. }: &Call) -> Answer {
+    /// A read matters only if there may be something to put back first, or a private copy.
+    pub fn hears_exempt(&self, access: Access) -> bool {
+        let may_differ = self.context.is_replay() || self.muted.is_some() || self.context.is_lost();
+        self.schema.is_some() && self.set_up.is_none() && (access.is_change() || may_differ)
+    }
+
+    pub fn on_call(&mut self, &Call { access, ref path, is_exempt, .. }: &Call) -> Answer {
         self.has_news = true;
         let is_special = || path.metadata().is_ok_and(|it| !it.is_file() && !it.is_dir());
         if self.context.is_in_cache(path) || is_special() {
             return Answer::Proceed;
+        }
+        if is_exempt {
+            // No note can be kept for such a file, and it is no reason to refuse the task.
+            if path.parent().is_some_and(|it| it.exists() && !is_writable(it)) {
+                return Answer::Proceed;
+            }
+            self.exempt.insert(path.clone());
         }
         if access == Access::Append {
             self.context.add_log(path);
@@ -277,7 +294,7 @@ impl Monitor {
         }
         let reading = if path.is_dir() { Access::List } else { Access::Read };
         for access in [reading].into_iter().chain((!is_read_only).then_some(Access::Update)) {
-            self.on_call(&Call { access, path: path.clone(), pid });
+            self.on_call(&Call { access, path: path.clone(), pid, is_exempt: false });
         }
         if !path.is_symlink() {
             let entries = path.read_dir().into_iter().flatten().flatten();
@@ -311,6 +328,8 @@ impl Monitor {
         let is_known = ledger.as_ref().is_some_and(|it| it.has_used(path));
         if is_log && !is_rewritten && privately_changed.is_none() {
             self.on_addition(path, true);
+        } else if self.exempt.contains(path) {
+            // A library may keep its own files open.
         } else if is_known || privately_changed.is_some() || self.context.is_log(path) {
             self.held.get_or_insert(privately_changed.unwrap_or_else(|| path.into()));
         }
@@ -396,7 +415,10 @@ impl Monitor {
             );
         }
         for (pid, path) in take(&mut self.mapped) {
-            if self.ledger.has_rewritten(&path) && is_mapped(pid, &path) {
+            if self.ledger.has_rewritten(&path)
+                && !self.exempt.contains(&path)
+                && is_mapped(pid, &path)
+            {
                 self.held.get_or_insert(path);
             }
         }
@@ -408,6 +430,8 @@ impl Monitor {
         (self.lost, self.has_unseen_changes) = Default::default();
         // A set-up call may choose a cache, and use it at once.
         noted.retain(|it| !self.context.is_in_cache(&it.path));
+        let exempt = take(&mut self.exempt);
+        noted.retain(|it| !it.path.ancestors().any(|it| exempt.contains(it)));
         (self.set_up, self.originals, self.muted_refusal, self.trial) = Default::default();
         let leftover = self.held.take().as_deref().map(left_open).or(of_programs);
         let result = self.refusal.take().map_or(outcome, |why| Err(why.into()))?;

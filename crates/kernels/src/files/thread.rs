@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use stencil_model::files::Lineage;
 use stencil_model::{KernelError, PartitionId, Schema};
-use stencil_paths::{Answer, Call, Handler, Notice, Observer};
+use stencil_paths::{Access, Answer, Call, Handler, Notice, Observer};
 
 use super::fence::{AttemptCheck, Fence};
 use super::ledger::{JobFiles, Noted};
@@ -21,6 +21,10 @@ struct Shared(Arc<Mutex<Monitor>>);
 impl Handler for Shared {
     fn on_call(&mut self, call: &Call) -> Answer {
         self.0.lock().on_call(call)
+    }
+
+    fn hears_exempt(&mut self, access: Access) -> bool {
+        self.0.lock().hears_exempt(access)
     }
 
     fn on_notice(&mut self, notice: Notice<'_>, pid: u32) -> bool {

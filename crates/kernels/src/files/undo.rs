@@ -510,6 +510,41 @@ mod tests {
     }
 
     #[test]
+    fn the_copies_of_a_cluster_of_format_3_are_put_back() {
+        let job = Job::new();
+        let store = stores::find(job.0.path(), job.1).unwrap();
+        let folder = store.join("0-1").join(name_for(job.0.path()));
+        fs::create_dir_all(&folder).unwrap();
+        // A file of 3 bytes with its mode, inode and time; and a path at which nothing was.
+        let originals = [("sum", "old", &[3, 3, 0xa4, 0x83, 2, 9, 7, 0][..]), ("new", "", &[0])];
+        for (name, contents, original) in originals {
+            let path = job.0.path().join(name);
+            fs::write(&path, "later").unwrap();
+            let trailer =
+                [&postcard::to_stdvec(path.as_os_str()).unwrap(), &[1, 0][..], original].concat();
+            let copy = [contents.as_bytes(), &trailer, &(trailer.len() as u16).to_le_bytes()];
+            fs::write(folder.join(name), copy.concat()).unwrap();
+            Copy::set_time(&folder.join(name), None).unwrap();
+        }
+        assert_eq!(job.run(2, (0, 0), &[1]), "old1");
+        assert!(!job.0.path().join("new").exists());
+    }
+
+    #[test]
+    fn a_log_that_goes_back_beyond_the_copies_is_told_which_files_may_be_ahead() {
+        let job = Job::new();
+        let path = job.0.path().join("sum");
+        job.run(1, (0, 0), &[1]);
+        job.run(1, (5, 5), &[5]);
+        let may_be_ahead = |attempt, saved| {
+            let mut undo = job.task(attempt, (saved, saved), saved);
+            undo.restore(&path).unwrap();
+            undo.prior(&path).unwrap().may_be_ahead
+        };
+        assert!(!may_be_ahead(2, 5) && may_be_ahead(3, 0));
+    }
+
+    #[test]
     fn a_new_folder_goes_unless_it_holds_someone_elses_file() {
         let job = Job::new();
         let [own, shared] = ["own", "shared"].map(|name| job.0.path().join(name));

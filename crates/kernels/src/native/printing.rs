@@ -1,4 +1,4 @@
-//! Replacements for the functions with which C and Fortran print.
+//! Replacements for the functions with which C, C++ and Fortran print.
 //!
 //! A muted instance, such as that of an [audit](super::audit), prints nothing. And what Fortran
 //! prints is noted, so that the error for a [`STOP`](super::stops) can quote it.
@@ -15,6 +15,23 @@ static NOWHERE: LazyLock<usize> =
     // SAFETY: both are C strings.
     LazyLock::new(|| unsafe { libc::fopen(c"/dev/null".as_ptr(), c"we".as_ptr()) } as usize);
 
+/// The address of a `std::ostream` that writes to [`NOWHERE`], as `std::cout` does to `stdout`.
+static NOWHERE_IN_CPP: LazyLock<Option<usize>> = LazyLock::new(|| {
+    const BUFFER: &str = "_ZN9__gnu_cxx18stdio_sync_filebufIcSt11char_traitsIcEEC1EP8_IO_FILE";
+    const STREAM: &str = "_ZNSoC1EPSt15basic_streambufIcSt11char_traitsIcEE";
+    // SAFETY: the kernel is about to load this library anyway. Each constructor takes one pointer,
+    // and gets more room than its class needs. Neither the objects nor the library are ever freed.
+    unsafe {
+        let library = Box::leak(Box::new(libloading::Library::new("libstdc++.so.6").ok()?));
+        let construct = |name: &str, argument: usize| {
+            let object = Box::into_raw(Box::new([0_u128; 64])) as usize;
+            library.get::<unsafe extern "C" fn(usize, usize)>(name).ok()?(object, argument);
+            Some(object)
+        };
+        construct(STREAM, construct(BUFFER, Some(*NOWHERE).filter(|&it| it != 0)?)?)
+    }
+});
+
 /// The address of the replacement for the symbol called `name`, if it has one.
 pub fn address_of<const IS_MUTED: bool>(name: &str) -> Option<usize> {
     let address = match name {
@@ -23,6 +40,7 @@ pub fn address_of<const IS_MUTED: bool>(name: &str) -> Option<usize> {
         _ if !IS_MUTED => return None,
         "printf" | "vprintf" | "__printf_chk" | "__vprintf_chk" | "puts" | "putchar" => print as _,
         "stdout" | "stderr" if *NOWHERE != 0 => std::ptr::from_ref(&*NOWHERE).cast(),
+        "_ZSt4cout" | "_ZSt4cerr" | "_ZSt4clog" => return *NOWHERE_IN_CPP,
         _ => return None,
     };
     Some(address as usize)
