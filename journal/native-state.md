@@ -88,7 +88,7 @@ runs then differed by a factor of two on these shared hosts, so the kernel now t
 - A kernel that takes fields and sets constants too is refused, since replaying it would need its inputs after a rollback.
   One that takes only numbers [is repeated in each copy](hunt-native-restart.md#set-up-calls).
 - The system's libraries, BLAS, and whatever does not fit in 32 MiB are shared by the cores, and must be thread-safe.
-- An audited task repeats what it prints or writes through C++ streams or the system's libraries, and updates to files of over 16 MiB.
+- An audited task repeats what it prints through wide C++ streams or the system's libraries.
 
 ## Libraries with thread-local variables
 

@@ -16,14 +16,14 @@ had left, and an earlier prototype's script got 7 for 4.
 - **Copy a file on its own file system,** before its first change after each checkpoint. Every machine
   that sees the file sees the copy. This was chosen. The others were not built or timed.
 
-The first task of a replay that uses a path puts it back, so no process needs a list of all paths.
-That must include the folders and links that lead to the path. At first it did not: a replay could
+The first task of a replay that used a path put it back, until [that proved too late](bugs/rollback-left-drafts.md).
+That had to include the folders and links that lead to the path. At first it did not: a replay could
 not write in a folder that a later step had removed, and followed a link that one had changed.
 
 ## The costs
 
 A file that grows in place is copied once for each checkpoint, unless its file system shares blocks.
-Logs are not copied, so their lines can repeat. Copies lie in `.stencil-undo-JOB`, in the outermost
+Logs are not copied, but [cut back](undoing-appends.md). Copies lie in `.stencil-undo-JOB`, in the outermost
 folder that the user can write, and workers delete them when the job ends. They stay while a failed
 job can be retried, and [any worker of their node](breaking-files.md) deletes them afterwards.
 An export holds no copies.
@@ -118,6 +118,6 @@ One that only reads it does not, since the script may have an input open.
 
 - A task that was changing files when its job was cancelled or failed can finish, unless a later job's task has come to that file system. That job must be on the same cluster, which must still list the old one.
   Nothing stops such a task's static program from opening a file by name.
-- A log that is open stays so, and may get lines twice.
-- Permissions and times are neither put back nor fenced. Nor is what a library does while it is loaded, or a file that a repeated set-up call has made and still has open.
+- A log that the script or another program has open keeps its inode, so a woken task may add to it.
+- Owners and extended attributes are not put back. Nor is what a library does while it is loaded, or a file that a repeated set-up call has made and still has open.
 - A call that has passed the gate cannot be stopped, such as one on its way to a file server. A client may also have the link in its cache, if it is paused just after the check. No network file system was tried.

@@ -17,6 +17,7 @@ from typing import Any
 import pytest
 from support import Cluster, run, wait_for
 from test_task_files import harmed, in_own_folder, lose_workers, with_no_compiled_code  # noqa: F401
+from test_woken_workers import Machine, machine  # noqa: F401
 
 import stencil
 from stencil import TASK, write
@@ -47,7 +48,17 @@ end function
 """,
     "k.c": """
 #include <stdio.h>
+#include <unistd.h>
 #include <stencil.h>
+int is_late(stencil_task *task) {
+  while (!access(".stencil-pids", F_OK)) sleep(1);
+  fclose(fopen("result", "w"));
+  FILE *pids = fopen(".stencil-pids", "w");
+  fprintf(pids, "%d %d", getpid(), getppid());
+  fclose(pids);
+  while (access(".stencil-go", F_OK)) usleep(1000);
+  return fclose(fopen("result", "w")) || fclose(fopen(".stencil-tried", "w"));
+}
 static int add(FILE **file, int mode, stencil_task *task) {
   if (!*file) setvbuf(*file = fopen("log", "a"), NULL, mode, 4096);
   fprintf(*file, "%ld\\n", (long)task->iteration);
@@ -210,6 +221,53 @@ def test_another_programs_line_stays_and_the_job_may_not_read_the_rest(
         job.launch(append, TASK)
         job.launch(read) if reader == "kernel" else read()
     assert Path("log").read_text().split() == ["0", "note", "0", "0"]
+
+
+def test_so_does_a_line_that_it_adds_in_the_midst_of_a_task(lab: Lab) -> None:
+    def add() -> None:
+        with open("log", "a", buffering=1) as log:
+            log.write("1\n")
+            Path(".stencil-begun").touch()
+            while not os.path.exists(".stencil-added"):
+                time.sleep(0.01)
+            log.write("2\n")
+
+    script = "until test -e .stencil-begun; do sleep 0.1; done; echo note >>log; : >.stencil-added"
+    with subprocess.Popen(["timeout", "240", "sh", "-c", script]), lab.open() as job:
+        job.launch(add)
+        lab.roll_back()
+    assert Path("log").read_text().split() == ["1", "note", "2", "1", "2"]
+
+
+def test_no_rollback_empties_a_folder_that_the_script_has_listed(lab: Lab) -> None:
+    def make() -> None:
+        Path("out/again" if os.path.exists(".stencil-lost") else "out/first").touch()
+
+    os.mkdir("out")
+    with lab.open() as job:
+        job.launch(make)
+        listed = os.listdir("out")
+        Path(".stencil-lost").touch()
+        lab.roll_back()
+    assert os.listdir("out") == listed == ["first"]
+
+
+def test_a_paused_task_of_a_cancelled_job_begins_no_further_change(
+    own_cluster: Cluster,
+    native: Any,
+    machine: Machine,  # noqa: F811
+) -> None:
+    def cancel() -> None:
+        wait_for(lambda: machine.pids and own_cluster.events("late", "resumed"))
+        own_cluster.run("cancel", "late")
+
+    with ThreadPoolExecutor() as pool, pytest.raises(stencil.Error):
+        pool.submit(cancel)
+        with stencil.Job("late", cluster=own_cluster.folder) as job:
+            job.launch(native.is_late, job.grid((1,), (1,)).field("u"))
+    Path("result").write_text("the user's")
+    machine.wake_worker()
+    assert Path("result").read_text() == "the user's"
 
 
 def rot(store: Path) -> None:

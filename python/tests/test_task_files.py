@@ -270,11 +270,11 @@ def test_a_program_does_not_outlive_its_worker(harmed, native, language):
         subprocess.run(["sh", "script"], check=True)
 
     def lose_workers_in_the_task():
-        wait_for(Path("pid").exists)
+        wait_for(Path(".stencil-pid").exists)
         lose_workers(harmed, job)
-        return is_running(int(Path("pid").read_text()))
+        return is_running(int(Path(".stencil-pid").read_text()))
 
-    Path("script").write_text("test -e ran || { echo >>ran; echo $$ >>pid; exec sleep 60; }")
+    Path("script").write_text("test -e .stencil-pid || { echo $$ >.stencil-pid; exec sleep 60; }")
     with ThreadPoolExecutor() as pool, stencil.Job(cluster=harmed.folder) as job:
         has_survived = pool.submit(lose_workers_in_the_task)
         u = job.grid((1,), (1,)).field("u")

@@ -50,6 +50,7 @@ struct descriptor *track(int file, enum state state) {
         return NULL;
     struct descriptor *it = make_entry(file);
     *it = (struct descriptor){.is_unread = state == UNWRITTEN,
+                              .appends = state == LOG,
                               .owner = current_owner(),
                               .opening = __atomic_add_fetch(&openings, 1, __ATOMIC_RELAXED),
                               .device = status.st_dev,
@@ -57,6 +58,11 @@ struct descriptor *track(int file, enum state state) {
                               .first_length = status.st_size};
     __atomic_store_n(&it->state, state, __ATOMIC_RELEASE);
     return it;
+}
+
+void set_stream(struct descriptor *it, FILE *stream) {
+    it->stream = stream;
+    if (stream && it->appends) it->flushed_offset = syscall(SYS_lseek, fileno(stream), 0L, SEEK_CUR);
 }
 
 // Whether the descriptor still leads to its file, and that still has a name.
@@ -158,13 +164,38 @@ static bool may_write(int file) {
         it->has_written = true;
         (has_gone_back ? stop_appending : announce)(file, it);
     }
+    if (it && it->appends) __atomic_add_fetch(&it->uncounted, 1, __ATOMIC_RELAXED);
     return !it || it->state != UNWRITTEN || note_update(file, it);
+}
+
+// Counts the bytes of a write that `may_write` has allowed.
+static ssize_t count_added(int file, ssize_t length) {
+    struct descriptor *it = find(file);
+    if (it && it->appends && length >= 0) {
+        __atomic_add_fetch(&it->added, length, __ATOMIC_RELAXED);
+        __atomic_sub_fetch(&it->uncounted, 1, __ATOMIC_RELAXED);
+    }
+    return length;
+}
+
+__attribute__((noinline)) static void report_added(int file) {
+    struct descriptor *it = find(file);
+    if (!it || !(it->added || it->uncounted) || !observer_address() || is_borrowing_memory()) return;
+    struct path path;
+    char text[PATH_MAX + 32];
+    if (!path_of_descriptor(file, &path)) return;
+    snprintf(text, sizeof text, "%c%lld%s", it->uncounted ? '>' : '=', (long long)it->added, path.text);
+    it->added = it->uncounted = 0;
+    tell(ADDED, text);
 }
 
 static void before_flush(FILE *stream) {
     int saved = errno, file = stream ? fileno(stream) : -1;
     struct descriptor *it = find(file);
-    if (it && it->state == LOG && __fpending(stream)) may_write(file);
+    if (it && it->appends) {
+        it->uncounted += syscall(SYS_lseek, file, 0L, SEEK_CUR) != it->flushed_offset;
+        if (__fpending(stream) && may_write(file)) count_added(file, __fpending(stream));
+    }
     errno = saved;
 }
 
@@ -185,8 +216,12 @@ static bool may_resize(int file) {
 READER(read, (file, data, length), int file, void *data, size_t length)
 READER(__read_chk, (file, data, length, room), int file, void *data, size_t length, size_t room)
 READER(readv, (file, parts, count), int file, const void *parts, int count)
-WRITER(write, (file, data, length), int file, const void *data, size_t length)
-WRITER(writev, (file, parts, count), int file, const void *parts, int count)
+REPLACE(ssize_t, write, int file, const void *data, size_t length) {
+    return may_write(file) ? count_added(file, ORIGINAL(write)(file, data, length)) : -1;
+}
+REPLACE(ssize_t, writev, int file, const void *parts, int count) {
+    return may_write(file) ? count_added(file, ORIGINAL(writev)(file, parts, count)) : -1;
+}
 COPIER(copy_file_range, (from, start, file, at, length, flags), int from, off_t *start, int file,
        off_t *at, size_t length, unsigned flags)
 COPIER(splice, (from, start, file, at, length, flags), int from, off_t *start, int file, off_t *at,
@@ -290,23 +325,29 @@ REPLACE(FILE *, fdopen, int file, const char *mode) {
     if (!may_read(file) || (strpbrk(mode, "wa+") && !may_write(file))) return NULL;
     FILE *stream = ORIGINAL(fdopen)(file, mode);
     struct descriptor *it = find(file);
-    if (it) it->stream = stream;
+    if (it) set_stream(it, stream);
     return stream;
 }
 
 REPLACE(int, close, int file) {
+    if (find(file)) report_added(file);
     forget(file);
     return ORIGINAL(close)(file);
 }
 
 REPLACE(int, fflush, FILE *stream) {
     before_flush(stream);
-    return ORIGINAL(fflush)(stream);
+    int outcome = ORIGINAL(fflush)(stream), saved = errno;
+    struct descriptor *it = stream ? find(fileno(stream)) : NULL;
+    if (it && it->stream == stream) set_stream(it, stream);
+    errno = saved;
+    return outcome;
 }
 
 REPLACE(int, fclose, FILE *stream) {
     before_flush(stream);
     int saved = errno;
+    report_added(fileno(stream));
     forget(fileno(stream));
     errno = saved;
     return ORIGINAL(fclose)(stream);
@@ -331,6 +372,7 @@ EXPORT void stencil_paths_report_open_files(void) {
         // A flush of all units leaves out those that `newunit` has given.
         if (it->flush_units) it->flush_units(&it->unit);
         it->is_announced = false;
+        report_added(file);
         // A unit that is unwritten even now is an input. Anything else may hide a buffer.
         if (it->state == UNWRITTEN && it->flush_units) continue;
         struct path path;

@@ -68,6 +68,7 @@ enum kind {
     HELD = 'H',
     HELD_LOG = 'L',
     ADDING = 'A',
+    ADDED = 'B',
     MAPPED = 'M',
     MESSAGE = 'C',
 };
@@ -120,10 +121,14 @@ struct descriptor {
     // Whether the observer knows that the running task adds to this log.
     bool is_announced;
     bool has_written;
+    // Whether it was opened to append. If so, the bytes that it is known to have added since the
+    // observer was last told, and the calls that may have added others.
+    bool appends;
+    int64_t added, uncounted;
     uint64_t owner, opening;
     dev_t device;
     ino_t inode;
-    off_t first_length, reported_offset;
+    off_t first_length, reported_offset, flushed_offset;
     FILE *stream;
     void (*flush_units)(const int *);
     int unit;
@@ -131,6 +136,9 @@ struct descriptor {
 
 // Begins to follow a descriptor. Returns null unless it is a regular file.
 struct descriptor *track(int file, enum state state);
+
+// Notes the stream that writes to it.
+void set_stream(struct descriptor *it, FILE *stream);
 
 // opening.c
 

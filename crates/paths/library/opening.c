@@ -105,9 +105,11 @@ static FILE *open_stream(const char *path, const char *mode, FILE *reused, void 
     enum state state;
     if (!note_opening(AT_FDCWD, &path, flags_of(mode), &room, &state)) return NULL;
     FILE *stream = reused ? ORIGINAL(freopen)(path, mode, reused) : ORIGINAL(fopen)(path, mode);
-    if (state == LOG && is_in_cpp_stream(caller)) state = WRITTEN;
+    bool appends = state == LOG;
+    if (appends && is_in_cpp_stream(caller)) state = WRITTEN;
     struct descriptor *tracked = stream ? track(fileno(stream), state) : NULL;
-    if (tracked) tracked->stream = stream;
+    if (tracked) tracked->appends = appends;
+    if (tracked) set_stream(tracked, stream);
     return stream;
 }
 

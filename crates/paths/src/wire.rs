@@ -104,6 +104,9 @@ pub enum Notice<'a> {
     /// An open log is about to be added to, for the first time since that notice or its opening. If
     /// the answer is true, all that its descriptor is given from now on is dropped.
     Adding(&'a Path),
+    /// A descriptor has added so many bytes to a log, and perhaps more unless the count is exact.
+    #[allow(missing_docs)]
+    Added { path: &'a Path, len: u64, is_exact: bool },
     /// A file is about to be mapped so that writes to memory change it.
     Mapped(&'a Path),
     /// A relative path is used in a working directory under `/proc`, where nothing can be found.
@@ -142,6 +145,11 @@ impl<'a> Message<'a> {
             b'H' => Notice::Held(as_path(text)),
             b'L' => Notice::HeldLog(as_path(text)),
             b'A' => Notice::Adding(as_path(text)),
+            b'B' => {
+                let (count, path) = text.split_at(text.iter().position(|&it| it == b'/')?);
+                let len = str::from_utf8(count.get(1..)?).ok()?.parse().ok()?;
+                Notice::Added { path: as_path(path), len, is_exact: count[0] == b'=' }
+            }
             b'M' => Notice::Mapped(as_path(text)),
             b'C' => Notice::Message(text),
             _ => return RawCall::decode(kind, text).map(Self::Call),

@@ -31,6 +31,10 @@ use super::stores;
 /// A replay that has waited so long for a lost task's static program is refused.
 const HOLD_TIME_MAX: Duration = Duration::from_secs(60);
 
+/// A task asks again before a change if its answer is older, since it may have been paused meanwhile.
+/// Nobody closes the gates of a job that has ended, until a later job comes by.
+const ANSWER_AGE_MAX: Duration = Duration::from_millis(100);
+
 /// Waits for the leader to say whether a task's attempt is its job's current one. A yes was true at
 /// some moment after the call began, and a no is final. Of an unknown job it says neither.
 pub type AttemptCheck = Arc<dyn Fn(Lineage) -> Option<bool> + Send + Sync>;
@@ -46,11 +50,20 @@ pub struct Fence {
     /// Names its gates and those files.
     name: Option<String>,
     is_lost: bool,
+    /// When it last asked the leader.
+    asked: Option<Instant>,
 }
 
 impl Fence {
     pub fn new(check: Option<AttemptCheck>) -> Self {
-        Self { check, gates: BTreeMap::new(), holds: BTreeMap::new(), name: None, is_lost: false }
+        Self {
+            check,
+            gates: BTreeMap::new(),
+            holds: BTreeMap::new(),
+            name: None,
+            is_lost: false,
+            asked: None,
+        }
     }
 
     /// Whether the leader has said that the attempt is over.
@@ -60,9 +73,16 @@ impl Fence {
 
     /// Asks the leader, and fails if the attempt is over.
     pub fn confirm(&mut self, lineage: Lineage) -> io::Result<()> {
+        self.asked = Some(Instant::now());
         self.is_lost =
             self.is_lost || self.check.as_ref().is_some_and(|check| check(lineage) != Some(true));
         if self.is_lost { Err(io::Error::other("the task's attempt is over")) } else { Ok(()) }
+    }
+
+    /// The same, unless it has only just done so.
+    pub fn confirm_if_stale(&mut self, lineage: Lineage) -> io::Result<()> {
+        let is_stale = self.asked.is_some_and(|it| it.elapsed() > ANSWER_AGE_MAX);
+        if is_stale { self.confirm(lineage) } else { Ok(()) }
     }
 
     /// The task's gate in `store`, which is opened if need be.

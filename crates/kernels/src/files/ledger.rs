@@ -16,7 +16,7 @@ use super::copy::is_writable;
 use super::fence::AttemptCheck;
 use super::overlay::Originals;
 use super::rollback::is_folder;
-use super::spans::OpenSpan;
+use super::spans::{Count, OpenSpan};
 use super::stores;
 use super::undo::{self, Undo};
 
@@ -120,6 +120,7 @@ impl Context {
             return Ok(Answer::Deny(libc::EEXIST));
         }
         let Some(gate) = undo.gate(path)? else { return Ok(Answer::Proceed) };
+        undo.fence.confirm_if_stale(undo.lineage)?;
         // If it is closed already, the call is better diverted than left to fail.
         gate.check().map(|()| Answer::Through(gate))
     }
@@ -243,6 +244,7 @@ struct Entry {
     /// Whether it has added to what was there, and the note of that until it does something else.
     has_appended: bool,
     span: Option<OpenSpan>,
+    count: Option<Count>,
     /// Whether it has set permissions or times.
     is_adjusted: bool,
 }
@@ -252,6 +254,8 @@ pub struct Ledger {
     entries: BTreeMap<PathBuf, Entry>,
     /// The folder that the last call has begun to rename.
     moving: Option<PathBuf>,
+    /// Whether the task has started a process, which may add to a log uncounted.
+    pub has_programs: bool,
 }
 
 impl Ledger {
@@ -338,7 +342,8 @@ impl Ledger {
         if let Some(undo) = undo.as_mut().filter(|_| is_copied || begins_span || adjusts) {
             job.has_changes_to_undo.store(true, Relaxed);
             if is_copied {
-                entry.span.take().into_iter().for_each(|it| it.end(path));
+                // A descriptor that is still open has not told its count.
+                entry.end_span(path, false);
                 entry.has_made_copy |= undo.keep(path)?;
             } else if begins_span {
                 entry.span = undo.begin_span(path, entry.has_appended)?;
@@ -365,6 +370,14 @@ impl Ledger {
         let prior = context.undo.as_mut().and_then(|it| it.prior(path));
         (entry.has_appended, entry.prior) = (true, prior.map(|it| Prior { view: None, ..it }));
         self.enter(Access::Append, path, context)
+    }
+
+    pub fn count_added(&mut self, path: &Path, len: u64, is_exact: bool) {
+        if let Some(entry) = self.entries.get_mut(path) {
+            let count = entry.count.get_or_insert(Count { len: 0, is_exact });
+            *count =
+                Count { len: count.len.saturating_add(len), is_exact: count.is_exact && is_exact };
+        }
     }
 
     pub fn has_changes(&self) -> bool {
@@ -422,7 +435,7 @@ impl Ledger {
         }
         let mut all: Vec<Noted> = Vec::new();
         for (path, mut entry) in self.entries {
-            entry.span.take().into_iter().for_each(|it| it.end(&path));
+            entry.end_span(&path, !self.has_programs);
             let (found, change) = entry.outcome(&path, &context.job.versions);
             // A copy of an unchanged file could only undo what someone else does to it.
             let is_as_it_was = matches!(change, None | Some(FileChange::Temporary));
@@ -460,7 +473,15 @@ impl Entry {
             prior,
             has_appended: false,
             span: None,
+            count: None,
             is_adjusted: false,
+        }
+    }
+
+    fn end_span(&mut self, path: &Path, has_heard_all: bool) {
+        let Count { len, is_exact } = self.count.unwrap_or_default();
+        if let Some(span) = self.span.take() {
+            span.end(path, Count { len, is_exact: is_exact && has_heard_all });
         }
     }
 

@@ -241,6 +241,9 @@ impl Monitor {
 
     pub fn on_notice(&mut self, notice: Notice<'_>, pid: u32) -> bool {
         self.has_news = true;
+        if let Notice::Starting(_) | Notice::Child(_) = notice {
+            self.ledgers().for_each(|it| it.has_programs = true);
+        }
         match notice {
             Notice::Starting(program) => self.programs.expect(program),
             Notice::NotStarted(program) | Notice::Started(program) => self.programs.hear(program),
@@ -251,11 +254,19 @@ impl Monitor {
             Notice::Lost(path) => self.on_lost(path),
             Notice::Adding(path) => return self.muted.is_none() && self.on_addition(path, false),
             _ if self.muted.is_some() => {}
+            Notice::Added { path, len, is_exact } => {
+                self.ledgers().for_each(|it| it.count_added(path, len, is_exact));
+            }
             Notice::Mapped(path) => self.mapped.push((pid, path.into())),
             Notice::Held(path) => self.on_held(path, false),
             Notice::HeldLog(path) => self.on_held(path, true),
         }
         true
+    }
+
+    /// The ledger in which calls are noted now, if any is.
+    fn ledgers(&mut self) -> impl Iterator<Item = &mut Ledger> {
+        self.set_up.as_mut().map_or(Some(&mut self.ledger), |it| it.ledger.as_mut()).into_iter()
     }
 
     fn on_request(&mut self, request: FileRequest, pid: u32) -> bool {

@@ -26,11 +26,19 @@ pub enum Start {
     Unseen,
 }
 
+/// The bytes that a task is known to have added itself.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Count {
+    pub len: u64,
+    /// False if it may have added more, as through a program's standard output.
+    pub is_exact: bool,
+}
+
 #[derive(Serialize, Deserialize)]
 enum Record {
     Of(OsString, PartitionId),
     Began(Serial, Start),
-    Ended(u64, Option<SystemTime>),
+    Ended(u64, Option<SystemTime>, Count),
 }
 
 impl Record {
@@ -64,11 +72,11 @@ impl OpenSpan {
     }
 
     /// If this note is lost, the span reaches to the end of the file, as a killed task's does.
-    pub fn end(self, path: &Path) {
+    pub fn end(self, path: &Path, count: Count) {
         let status = path.metadata().ok();
         let (len, time) = status.map_or((0, None), |it| (it.len(), it.modified().ok()));
         let add = |record: Vec<u8>| File::options().append(true).open(&self.0)?.write_all(&record);
-        _ = Record::Ended(len, time).sealed().and_then(add);
+        _ = Record::Ended(len, time, count).sealed().and_then(add);
     }
 }
 
@@ -80,6 +88,7 @@ pub struct Span {
     start: Start,
     /// The file's length and time after the task, if that has ended.
     end: Option<(u64, Option<SystemTime>)>,
+    count: Count,
 }
 
 impl Span {
@@ -115,9 +124,11 @@ pub fn read(list: &Path) -> io::Result<(PathBuf, Vec<Span>)> {
     for record in records {
         match (record, spans.last_mut()) {
             (Record::Began(serial, start), _) => {
-                spans.push(Span { serial, partition, start, end: None });
+                spans.push(Span { serial, partition, start, end: None, count: Count::default() });
             }
-            (Record::Ended(len, time), Some(Span { end, .. })) => *end = Some((len, time)),
+            (Record::Ended(len, time, count), Some(it)) => {
+                (it.end, it.count) = (Some((len, time)), count)
+            }
             _ => return Err(damaged(list)),
         }
     }
@@ -158,21 +169,16 @@ pub fn tail(undone: &[Span], all: &[Span], len: u64, modified: Option<SystemTime
     if others.any(|it| it.until().is_some_and(|until| from < until && until <= len)) {
         return Tail::Mixed;
     }
-    let reach = |open_until| {
-        placed.iter().fold(from, |reach, (from, it)| match *from <= reach {
-            true => reach.max(it.until().unwrap_or(open_until)),
-            false => reach,
-        })
-    };
-    if reach(len) != len {
+    let reach = placed.iter().fold(from, |reach, (from, it)| match *from <= reach {
+        true => reach.max(it.until().unwrap_or(len)),
+        false => reach,
+    });
+    let is_counted = undone.iter().map(|it| it.count.len).sum::<u64>() >= len.saturating_sub(from);
+    if reach != len || (!is_counted && undone.iter().all(|it| it.count.is_exact)) {
         return Tail::Mixed;
     }
     let is_as_left = modified.is_none() || undone.iter().any(|it| it.end == Some((len, modified)));
-    let is_seen = undone.iter().all(|it| it.start != Start::Unseen);
-    Tail::Theirs {
-        from: (!is_new).then_some(from),
-        is_certain: reach(0) == len && is_as_left && is_seen,
-    }
+    Tail::Theirs { from: (!is_new).then_some(from), is_certain: is_counted && is_as_left }
 }
 
 #[cfg(test)]
@@ -182,7 +188,12 @@ mod tests {
 
     fn span(block: u64, partition: u32, start: Start, until: Option<u64>) -> Span {
         let (serial, partition) = (Serial { block, launch: 0 }, PartitionId(partition));
-        Span { serial, partition, start, end: until.map(|it| (it, None)) }
+        let count = match (start, until) {
+            (Unseen, _) | (_, None) => Count::default(),
+            (At(from), Some(until)) => Count { len: until - from, is_exact: true },
+            (Absent, Some(len)) => Count { len, is_exact: true },
+        };
+        Span { serial, partition, start, end: until.map(|it| (it, None)), count }
     }
 
     #[test]
@@ -196,6 +207,7 @@ mod tests {
             (vec![first, span(6, 0, Unseen, Some(9))], 9, theirs(Some(2), false)),
             (vec![span(5, 0, Absent, Some(4)), span(5, 1, At(2), Some(6))], 6, theirs(None, true)),
             (vec![first], 2, Tail::Clean),
+            (vec![Span { count: Count { len: 1, is_exact: true }, ..first }], 4, Tail::Mixed),
             (vec![first], 5, Tail::Mixed),
             (vec![first, span(6, 0, At(5), Some(9))], 9, Tail::Mixed),
             (vec![span(5, 0, Unseen, Some(9))], 9, Tail::Mixed),

@@ -294,8 +294,8 @@ impl Job {
         // A rollback would have tasks read the path again, or put it back and write it again.
         let (is_read, is_written, is_changed) = uses(&self.files);
         self.save(is_read && changes, is_written)?;
-        // It would also cut a log back, and add to it again.
-        if is_changed && access != FileAccess::Add && !Path::new(path).is_dir() {
+        // It would also cut a log back, or take the tasks' files out of a folder.
+        if is_changed && access != FileAccess::Add {
             self.save_changes()?;
         }
         self.check_no_repeats(path, access)

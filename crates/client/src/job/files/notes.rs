@@ -84,7 +84,8 @@ impl Job {
                 }
                 self.state_use(path, how(version));
             } else if !is_change {
-                read_result = read_result.or(uses.is_written.then(|| path.clone()));
+                let is_log = uses.changed.is_some() && access == FileAccess::Read;
+                read_result = read_result.or((uses.is_written || is_log).then(|| path.clone()));
                 // The job never forgets such a path, so a rerun is not refused for its neighbours.
                 let is_of_set_up = !self.has_resumable_loop
                     && place.is_none()
@@ -216,7 +217,9 @@ impl Job {
 
     /// Refuses to go on if tasks may have been writing `path` again while the script read it.
     fn check_no_replay(&mut self, path: &str) -> Result<()> {
-        if self.session().is_none_or(|it| it.is_saved(self.files.writers)) {
+        let Files { known, writers, changers, .. } = &self.files;
+        let end = if known.path(path).is_written { *writers } else { *changers };
+        if self.session().is_none_or(|it| it.is_saved(end)) {
             return Ok(());
         }
         self.confirm_driver()?;

@@ -47,12 +47,15 @@ impl Restored {
         if (self.has_repeats || prior.has_repeats) && is_read {
             return Err(Unrestored::Repeats);
         }
+        // The script's compiled code may have changed it since, unstated. That explains another
+        // version only if no task has seen it after the checkpoint, and no notes are known to be gone.
+        let is_in_doubt = is_repeated || !prior.has_found_notes || prior.may_be_ahead;
         let in_view = |version| prior.view.filter(|_| is_alone).zip(version);
         if let Some((view, found)) = in_view(prior.version) {
             let left = self.versions.last().and_then(|it| it.1).filter(|it| it.0 == view);
             match left.map(|it| it.1) {
                 Some(left) if left.agrees_with(found) => {}
-                Some(left) if self.is_unchecked => {
+                Some(left) if self.is_unchecked && is_in_doubt => {
                     // Others may add to a log. But the notes of a task that ran before must be there.
                     let is_log = prior.has_repeats
                         || matches!(left, Version::File { .. })
