@@ -38,7 +38,7 @@ int step(stencil_task *task) {
   char *copies = readlink(link, path, 4095) > 0 ? strstr(path, ".stencil-copies-") : NULL;
   if (copies) *strchr(copies, '/') = 0;
   if (copies && !stat(path, &status)) mkdir(status.st_mode & 077 ? ".stencil-open" : ".stencil-own", 0700);
-  return fclose(file);
+  return fclose(file) ? 1 : STENCIL_OK;
 }
 """
 

@@ -361,21 +361,28 @@ def test_a_cluster_that_is_put_back_from_a_copy_repeats_no_update(has_finished: 
         with cluster:
             return run("run", "--cluster", "lab", "model.py", "--", "count", last, code=code)
 
+    def delete_copies() -> None:
+        for link in Path("lab").glob("*/undo/*"):
+            shutil.rmtree(link.resolve(), ignore_errors=True)
+
     cluster = Cluster(Path("lab").absolute(), machines=3, cores=1)
     Path("count").write_text("0")
     Path("model.py").write_text(COUNTS)
     drive(1, -signal.SIGKILL)
     subprocess.run(["cp", "-a", "lab", "copy"], check=True)
     drive(*((-1, 0) if has_finished else (3, -signal.SIGKILL)))
-    # A node deletes them soon after the job's end, unless it is stopped first.
-    for store in [it.resolve() for it in Path("lab").glob("*/undo/*") if has_finished]:
-        shutil.rmtree(store, ignore_errors=True)
+    if has_finished:
+        # A node does so soon after the job's end, unless it is stopped first.
+        delete_copies()
     shutil.rmtree("lab")
     os.rename("copy", "lab")
     if has_finished:
         assert "count`" in drive(-1, 1)[1]
-    else:
-        assert drive(-1, 0)[0] == "21.0\n"
+        delete_copies()
+        Path("count").write_text("2")
+        with cluster:
+            cluster.run("retry", "counts")
+    assert drive(-1, 0)[0] == "21.0\n"
 
 
 def test_an_audit_prints_nothing_through_the_streams_of_cpp() -> None:

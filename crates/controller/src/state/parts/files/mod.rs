@@ -173,9 +173,9 @@ impl Ledger {
                 format!(
                     "kernel `{kernel}` uses `{path}`, which is not as tasks had left it at the \
                      checkpoint, when it {then}. Something else has changed it, or its copy is gone \
-                     from the job's folder `.stencil-undo-*` in `{folder}`. Put back that folder, or \
-                     the files as they were then. {GO_ON}. To keep the new version instead, export \
-                     the job and resume it"
+                     from the job's folder `.stencil-undo-*` in `{folder}`. Put the original folder \
+                     in its place; or delete it, and put the tasks' files back as they were then. \
+                     {GO_ON}. To keep the new version instead, export the job and resume it"
                 )
             }
         })

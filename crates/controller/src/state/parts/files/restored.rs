@@ -22,6 +22,8 @@ pub(super) struct Restored {
     versions: Vec<(u64, Option<(u64, Version)>)>,
     /// Whether no task has used it since the last rollback.
     is_unchecked: bool,
+    /// Whether the job has failed over it. The notes of that attempt then prove nothing to a retry.
+    has_differed: bool,
     /// Whether it is a log that a rollback has not cut back.
     pub has_repeats: bool,
 }
@@ -49,7 +51,8 @@ impl Restored {
         }
         // The script's compiled code may have changed it since, unstated. That explains another
         // version only if no task has seen it after the checkpoint, and no notes are known to be gone.
-        let is_in_doubt = is_repeated || !prior.has_found_notes || prior.may_be_ahead;
+        let is_in_doubt =
+            is_repeated || self.has_differed || !prior.has_found_notes || prior.may_be_ahead;
         let in_view = |version| prior.view.filter(|_| is_alone).zip(version);
         if let Some((view, found)) = in_view(prior.version) {
             let left = self.versions.last().and_then(|it| it.1).filter(|it| it.0 == view);
@@ -60,7 +63,12 @@ impl Restored {
                     let is_log = prior.has_repeats
                         || matches!(left, Version::File { .. })
                         || matches!(used.change, Some(FileChange::Appended { .. }));
-                    if !is_log || is_read || (is_repeated && !prior.has_found_notes) {
+                    if !is_log
+                        || is_read
+                        || self.has_differed
+                        || (is_repeated && !prior.has_found_notes)
+                    {
+                        self.has_differed = true;
                         return Err(Unrestored::Differs(left));
                     }
                     self.has_repeats |= found.file_len() > left.file_len();
@@ -75,6 +83,7 @@ impl Restored {
         // A look at its length says little of what the next task will read.
         let is_glance = used.change.is_none() && matches!(used.found, Some(Version::File { .. }));
         self.is_unchecked &= is_glance || (used.prior.is_none() && used.change.is_none());
+        self.has_differed &= self.is_unchecked;
         self.has_repeats |= prior.has_repeats;
         let left = match used.change {
             None => return Ok(()),
