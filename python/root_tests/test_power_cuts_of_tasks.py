@@ -16,7 +16,7 @@ import pytest
 sys.path.append(str(Path(__file__).parents[1] / "tests"))
 
 import file_histories as histories
-from support import Cluster, finish, start, wait_for
+from support import PATIENCE_S, Cluster, finish, start, wait_for
 from test_file_histories import SEEDS, compare, send
 
 SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
@@ -36,6 +36,22 @@ with stencil.Job() as job:
         Path(sys.argv[1]).touch()
         time.sleep(600)
     job.launch(add, stencil.write(u), rate)
+"""
+UPDATES_ON_A_FULL_DISK = """
+import contextlib, errno, os, stencil
+job = stencil.Job()
+with open(".stencil-filler", "wb", buffering=0) as filler:
+    for size in 1 << 26, 1 << 20, 1 << 12:
+        with contextlib.suppress(OSError):
+            while True:
+                os.posix_fallocate(filler.fileno(), filler.seek(0, os.SEEK_END), size)
+try:
+    with open("rate", "r+") as file:
+        file.write("2")
+except OSError as error:
+    print(errno.errorcode[error.errno])
+print(open("rate").read(), flush=True)
+os._exit(0)
 """
 
 
@@ -115,6 +131,15 @@ def test_random_programs(seed: int, host: Host, tmp_path: Path) -> None:
     finished = histories.files_in(host.work)
     host.cut_power()
     assert histories.files_in(host.work) == finished
+
+
+@pytest.mark.parametrize("command", [[], ["-m", "stencil", "run"]])
+def test_a_change_is_denied_if_its_mark_finds_no_room(host: Host, command: list[str]) -> None:
+    (host.work / "model.py").write_text(UPDATES_ON_A_FULL_DISK)
+    variables = os.environ | {"STENCIL_CLUSTER": str(host.cluster.folder)}
+    options = {"cwd": host.work, "env": variables, "capture_output": True, "text": True}
+    done = subprocess.run([sys.executable, *command, "model.py"], timeout=PATIENCE_S, **options)
+    assert done.stdout.split() == ["ENOSPC", "1"], done.stderr
 
 
 def test_a_rerun_knows_that_its_input_was_replaced(host: Host, tmp_path: Path) -> None:

@@ -1,9 +1,7 @@
 """A rollback undoes all that tasks have done to files and nothing else, or else the job stops."""
 
-import dbm.dumb
 import functools
 import os
-import shelve
 import shutil
 import signal
 import subprocess
@@ -153,9 +151,9 @@ def test_modes_and_times_are_put_back(lab: Lab) -> None:
 
 def test_a_file_that_is_added_to_and_then_rewritten_is_put_back(lab: Lab) -> None:
     def note(u: Any, task: Any) -> None:
-        with shelve.Shelf(dbm.dumb.open("notes")) as shelf:
-            shelf[str(task.iteration)] = 1
-            u += sum(shelf.values())
+        append(task)
+        u += len(lines := Path("log").read_text().split())
+        Path("log").write_text(" ".join(lines) + " ")
 
     with lab.open() as job:
         for step in job.steps(4):

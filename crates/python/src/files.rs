@@ -80,6 +80,10 @@ impl Uses {
         self.jobs.iter().filter_map(Weak::upgrade)
     }
 
+    fn take_unmarked(&self) -> Option<String> {
+        self.watches().filter_map(|it| it.take_unmarked()).last()
+    }
+
     fn has_made(&self, path: &str) -> bool {
         self.changes.iter().rev().any(|(it, change)| change.is_made && it == path)
     }
@@ -158,7 +162,9 @@ impl Uses {
                 self.note_for_reruns(path, TrailUse::Of(FileAccess::Read));
             }
             self.note(path, access);
-            return Answer::Proceed;
+            let Some(why) = self.take_unmarked() else { return Answer::Proceed };
+            self.denied = Some(why);
+            return Answer::Deny(libc::ENOSPC);
         };
         // Fortran opens any file to update it, and then tries again only to read.
         if self.denied.replace(why.clone()).is_none() {
@@ -328,7 +334,10 @@ impl Files {
 
     /// Notes a use that is about to be made, and that the library will not show.
     fn note(&self, path: &str, access: &str) -> PyResult<()> {
-        self::access(access).map(|access| self.shared.lock().note(path, access))
+        let mut uses = self.shared.lock();
+        uses.note(path, self::access(access)?);
+        let full = |why| pyo3::exceptions::PyOSError::new_err((libc::ENOSPC, why));
+        uses.take_unmarked().map_or(Ok(()), |why| Err(full(why)))
     }
 
     /// Tells the open jobs that the script has code which only the library could have observed.

@@ -6,6 +6,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use stencil_durable::{Draft, seal, sync_changes, unseal};
 use stencil_paths::stores::if_there;
@@ -41,14 +42,28 @@ impl Found {
         } else {
             hash(path)
         };
-        let changed_ms = (status.ctime() * 1000 + status.ctime_nsec() / 1_000_000) as u64;
-        Self { len: status.len(), digest, changed_ms }
+        Self { len: status.len(), digest, changed_ms: changed_ms(&status) as u64 }
     }
 
     /// The hash of all its bytes. A large file is read now.
     pub fn hash(self, path: &str) -> u64 {
         if self.len > HASHED_BYTES_MAX { hash(path) } else { self.digest }
     }
+}
+
+fn changed_ms(status: &fs::Metadata) -> i64 {
+    status.ctime() * 1000 + status.ctime_nsec() / 1_000_000
+}
+
+/// How far the clock that stamps the files beside a `mark` is ahead of this process's, if it differs.
+pub(super) fn skew_ms(mark: &Path) -> Option<i64> {
+    /// Files are stamped by a clock that stands still for up to so long.
+    const TICK_MS: i64 = 20;
+    let now = || Some(SystemTime::now().duration_since(UNIX_EPOCH).ok()?.as_millis() as i64);
+    let before = now()?;
+    fs::set_permissions(mark, mark.metadata().ok()?.permissions()).ok()?;
+    let stamp = changed_ms(&mark.metadata().ok()?);
+    (!(before - TICK_MS..=now()?).contains(&stamp)).then_some(stamp - before)
 }
 
 pub(super) fn hash(path: &str) -> u64 {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use stencil_model::{Iteration, folder_of};
 
 use super::access::FileAccess;
-use super::marks::{ABSENT, Found, Mark, Stores, hash};
+use super::marks::{ABSENT, Found, Mark, Stores, hash, skew_ms};
 
 /// Beyond so many paths, those that the driver has only read or only written are forgotten.
 const PATHS_MAX: usize = 1 << 16;
@@ -149,7 +149,8 @@ struct OpenTrail {
     repeated: BTreeMap<String, Repeated>,
     conflict: Option<(String, Conflict)>,
     has_changed: bool,
-    has_warned: bool,
+    /// Why the latest change may not be made.
+    unmarked: Option<String>,
 }
 
 impl Trail {
@@ -169,7 +170,7 @@ impl Trail {
             repeated: BTreeMap::new(),
             conflict: None,
             has_changed: false,
-            has_warned: false,
+            unmarked: None,
         });
     }
 
@@ -213,6 +214,8 @@ impl Trail {
         for (path, how, found) in &early.uses {
             self.with_open(|open, now| open.before_use(path, *how, &|_| *found, now));
         }
+        // It is too late to deny those.
+        self.take_unmarked().inspect(|why| eprintln!("warning: {why}"));
     }
 
     pub fn before_use(&self, path: &str, how: TrailUse) {
@@ -279,6 +282,10 @@ impl Trail {
         self.is_due.load(Relaxed)
     }
 
+    pub fn take_unmarked(&self) -> Option<String> {
+        self.with_open(|open, _| open.unmarked.take())?
+    }
+
     pub fn take_conflict(&self) -> Option<(String, Conflict)> {
         self.with_open(|open, _| open.conflict.take())?
     }
@@ -340,7 +347,10 @@ impl OpenTrail {
             let here = found(used.mark.is_none() || mark.is_log || access == FileAccess::Look);
             let is_there = here.len != ABSENT;
             let is_remade = access >= FileAccess::Replace
-                || self.unobserved_since_ms.is_some_and(|it| here.changed_ms > it);
+                || self.unobserved_since_ms.is_some_and(|it| {
+                    let skew_ms = used.mark.and(used.file.as_deref()).and_then(skew_ms);
+                    here.changed_ms > it.saturating_add_signed(skew_ms.unwrap_or(0))
+                });
             let is_ahead = match used.mark {
                 Some(mark) => mark.is_ahead(here, now) && (is_there || !mark.is_made),
                 None => self.programs.is_some_and(|it| {
@@ -487,12 +497,17 @@ impl OpenTrail {
     }
 
     fn save(&mut self, path: &str, used: &mut Used, mark: Mark) {
-        used.mark = Some(mark);
         used.file = used.file.take().or_else(|| self.stores.file_for(path));
-        if let Some(Err(error)) = used.file.as_ref().map(|it| self.stores.save(&mark, it))
-            && !std::mem::replace(&mut self.has_warned, true)
-        {
-            eprintln!("warning: a rerun may repeat a change to `{path}`, unmarked: {error}");
+        match used.file.as_ref().map(|it| self.stores.save(&mark, it)) {
+            Some(Err(error)) if !mark.is_unseen => {
+                // The script may try again.
+                (used.marked, used.is_read) = (None, used.is_read || used.is_replaced);
+                self.unmarked = Some(format!(
+                    "the script may not change `{path}`, since no mark of that can be kept for a \
+                     rerun ({error}); free some space on its disk, and run the script again"
+                ));
+            }
+            _ => used.mark = Some(mark),
         }
     }
 }

@@ -55,6 +55,11 @@ impl FileWatch {
         }
     }
 
+    /// Why the use that was noted last may not be made, if no rerun could learn of it.
+    pub fn take_unmarked(&self) -> Option<String> {
+        self.trail.take_unmarked()
+    }
+
     /// Notes a use that matters only to reruns. Call it before the use is made.
     pub fn note_for_reruns(&self, path: &str, how: TrailUse) {
         if how == TrailUse::Creation {
