@@ -134,11 +134,14 @@ def test_random_programs(seed: int, host: Host, tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("command", [[], ["-m", "stencil", "run"]])
-def test_a_change_is_denied_if_its_mark_finds_no_room(host: Host, command: list[str]) -> None:
+def test_a_change_is_denied_if_its_mark_finds_no_room(
+    host: Host, tmp_path: Path, command: list[str]
+) -> None:
     (host.work / "model.py").write_text(UPDATES_ON_A_FULL_DISK)
-    variables = os.environ | {"STENCIL_CLUSTER": str(host.cluster.folder)}
-    options = {"cwd": host.work, "env": variables, "capture_output": True, "text": True}
-    done = subprocess.run([sys.executable, *command, "model.py"], timeout=PATIENCE_S, **options)
+    with Cluster(tmp_path / "with_room", machines=3, cores=1) as cluster:
+        variables = os.environ | {"STENCIL_CLUSTER": str(cluster.folder)}
+        options = {"cwd": host.work, "env": variables, "capture_output": True, "text": True}
+        done = subprocess.run([sys.executable, *command, "model.py"], timeout=PATIENCE_S, **options)
     assert done.stdout.split() == ["ENOSPC", "1"], done.stderr
 
 

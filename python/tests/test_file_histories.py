@@ -18,7 +18,7 @@ FIRST = int(os.environ.get("GENERATED_FIRST", 0))
 SEEDS = range(FIRST, FIRST + int(os.environ.get("HISTORIES_COUNT", 6)))
 
 Fault = Callable[[int, int], bool]
-"""Takes the fault's number and the id of the task's worker. Says whether it has ended the driver."""
+"""Takes the fault's number and its worker's id. Says whether it has ended the driver."""
 
 
 def compare(seed: int, cluster: Cluster, work: Path, apart: Path, fault: Fault) -> None:

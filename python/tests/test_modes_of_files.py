@@ -37,7 +37,8 @@ int step(stencil_task *task) {
   sprintf(link, "/proc/self/fd/%d", fileno(file));
   char *copies = readlink(link, path, 4095) > 0 ? strstr(path, ".stencil-copies-") : NULL;
   if (copies) *strchr(copies, '/') = 0;
-  if (copies && !stat(path, &status)) mkdir(status.st_mode & 077 ? ".stencil-open" : ".stencil-own", 0700);
+  if (copies && !stat(path, &status))
+    mkdir(status.st_mode & 077 ? ".stencil-open" : ".stencil-own", 0700);
   return fclose(file) ? 1 : STENCIL_OK;
 }
 """

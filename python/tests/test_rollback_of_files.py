@@ -48,15 +48,18 @@ end function
 #include <stdio.h>
 #include <unistd.h>
 #include <stencil.h>
-int is_late(stencil_task *task) {
+static int write_late(int reopens) {
   while (!access(".stencil-pids", F_OK)) sleep(1);
-  fclose(fopen("result", "w"));
+  FILE *file = fopen("result", "w");
   FILE *pids = fopen(".stencil-pids", "w");
   fprintf(pids, "%d %d", getpid(), getppid());
   fclose(pids);
   while (access(".stencil-go", F_OK)) usleep(1000);
-  return fclose(fopen("result", "w")) || fclose(fopen(".stencil-tried", "w"));
+  fputs("late", file = reopens ? freopen("result", "w", file) : file);
+  return fclose(file) || fclose(fopen(".stencil-tried", "w"));
 }
+int is_late(stencil_task *task) { return write_late(1); }
+int is_late_with_open_file(stencil_task *task) { return write_late(0); }
 static int add(FILE **file, int mode, stencil_task *task) {
   if (!*file) setvbuf(*file = fopen("log", "a"), NULL, mode, 4096);
   fprintf(*file, "%ld\\n", (long)task->iteration);
@@ -66,6 +69,10 @@ int buffered(stencil_task *task) { static FILE *file; return add(&file, _IOFBF, 
 int unbuffered(stencil_task *task) { static FILE *file; return add(&file, _IONBF, task); }
 """,
 }
+
+
+def known_issue(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 class Lab:
@@ -250,7 +257,17 @@ def test_no_rollback_empties_a_folder_that_the_script_has_listed(lab: Lab) -> No
     assert os.listdir("out") == listed == ["first"]
 
 
-def test_a_paused_task_of_a_cancelled_job_begins_no_further_change(
+@pytest.mark.parametrize(
+    "kernel",
+    [
+        "is_late",
+        pytest.param(
+            "is_late_with_open_file", marks=known_issue("Late write after a cancelled job")
+        ),
+    ],
+)
+def test_a_paused_task_of_a_cancelled_job_makes_no_further_change(
+    kernel: str,
     own_cluster: Cluster,
     native: Any,
     machine: Machine,  # noqa: F811
@@ -262,7 +279,7 @@ def test_a_paused_task_of_a_cancelled_job_begins_no_further_change(
     with ThreadPoolExecutor() as pool, pytest.raises(stencil.Error):
         pool.submit(cancel)
         with stencil.Job("late", cluster=own_cluster.folder) as job:
-            job.launch(native.is_late, job.grid((1,), (1,)).field("u"))
+            job.launch(getattr(native, kernel), job.grid((1,), (1,)).field("u"))
     Path("result").write_text("the user's")
     machine.wake_worker()
     assert Path("result").read_text() == "the user's"
@@ -353,6 +370,19 @@ def test_a_hidden_folder_of_the_home_folder_is_put_back(monkeypatch: pytest.Monk
         assert cluster.run("run", "model.py", "--", path, -1)[0] == "21.0\n"
 
 
+@known_issue("Files in caches and packages")
+def test_so_is_a_file_among_packages(lab: Lab) -> None:
+    def add() -> None:
+        with open("site-packages/log", "a") as log:
+            log.write("line")
+
+    os.mkdir("site-packages")
+    with lab.open() as job:
+        job.launch(add)
+        lab.roll_back()
+    assert Path("site-packages/log").read_text() == "line"
+
+
 @pytest.mark.parametrize("has_finished", [False, True])
 def test_a_cluster_that_is_put_back_from_a_copy_repeats_no_update(has_finished: bool) -> None:
     def drive(last: int, code: int) -> tuple[str, str]:
@@ -383,14 +413,19 @@ def test_a_cluster_that_is_put_back_from_a_copy_repeats_no_update(has_finished: 
     assert drive(-1, 0)[0] == "21.0\n"
 
 
-def test_an_audit_prints_nothing_through_the_streams_of_cpp() -> None:
-    Path("k.cpp").write_text("""#include <iostream>
+@pytest.mark.parametrize(
+    "stream", ["cout", pytest.param("wcout", marks=known_issue("Audits repeat some prints"))]
+)
+def test_an_audit_prints_nothing_through_the_streams_of_cpp(stream: str) -> None:
+    Path("k.cpp").write_text(
+        """#include <iostream>
     #include <stencil.h>
     extern "C" int step(stencil_task *task) {
       static volatile long work;
       work = task->iteration;
       return std::cout << work << std::endl ? STENCIL_OK : 1;
-    }""")
+    }""".replace("cout", stream)
+    )
     Path("model.py").write_text("""if True:
     import stencil
     kernels = stencil.build("k.cpp")

@@ -63,7 +63,7 @@ pub(super) fn skew_ms(mark: &Path) -> Option<i64> {
     let before = now()?;
     fs::set_permissions(mark, mark.metadata().ok()?.permissions()).ok()?;
     let stamp = changed_ms(&mark.metadata().ok()?);
-    (!(before - TICK_MS..=now()?).contains(&stamp)).then_some(stamp - before)
+    (!(before - TICK_MS..=now()?).contains(&stamp)).then_some(stamp - before + TICK_MS)
 }
 
 pub(super) fn hash(path: &str) -> u64 {
