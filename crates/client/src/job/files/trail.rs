@@ -346,11 +346,7 @@ impl OpenTrail {
         if used.count == 0 {
             let here = found(used.mark.is_none() || mark.is_log || access == FileAccess::Look);
             let is_there = here.len != ABSENT;
-            let is_remade = access >= FileAccess::Replace
-                || self.unobserved_since_ms.is_some_and(|it| {
-                    let skew_ms = used.mark.and(used.file.as_deref()).and_then(skew_ms);
-                    here.changed_ms > it.saturating_add_signed(skew_ms.unwrap_or(0))
-                });
+            let is_remade = access >= FileAccess::Replace || self.is_changed_unobserved(used, here);
             let is_ahead = match used.mark {
                 Some(mark) => mark.is_ahead(here, now) && (is_there || !mark.is_made),
                 None => self.programs.is_some_and(|it| {
@@ -418,6 +414,14 @@ impl OpenTrail {
             _ => return Err(Conflict::Read),
         }
         Ok(Some(access))
+    }
+
+    /// Whether a file has changed since this process began, if nothing would have told of that.
+    fn is_changed_unobserved(&self, used: &Used, here: Found) -> bool {
+        self.unobserved_since_ms.is_some_and(|began| {
+            let skew_ms = used.mark.and(used.file.as_deref()).and_then(skew_ms);
+            here.changed_ms > began.saturating_add_signed(skew_ms.unwrap_or(0))
+        })
     }
 
     /// Compares the first read of a file with what an exported job or unobserved code has left.
