@@ -86,11 +86,13 @@ def prepare(folder: Path) -> None:
 
 
 def run_serially(seed: int) -> list[int]:
-    open_log.cache_clear()
-    return [
-        sum(run_task(seed, step, partition, lambda _: None) for step in range(STEPS))
-        for partition in range(PARTITIONS)
-    ]
+    sums = []
+    for partition in range(PARTITIONS):
+        sums.append(sum(run_task(seed, step, partition, lambda _: None) for step in range(STEPS)))
+        if open_log.cache_info().currsize:
+            open_log(f"tiles/{partition}/log").close()
+        open_log.cache_clear()
+    return sums
 
 
 def files_in(folder: Path) -> dict[str, tuple[int, bytes | None]]:

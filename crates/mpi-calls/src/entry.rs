@@ -3,6 +3,7 @@
 
 use std::cell::RefCell;
 use std::mem::ManuallyDrop;
+use std::rc::Rc;
 
 use stencil_mpi_rank as rank;
 
@@ -36,11 +37,23 @@ thread_local! {
     /// A rank has one thread. This is never dropped, since exit handlers may call `MPI_Finalize`.
     static MPI: ManuallyDrop<RefCell<Mpi>> =
         ManuallyDrop::new(RefCell::new(Mpi::new(rank::rank(), rank::size(), Box::new(Streams))));
+    /// This takes its place while a program's operator runs.
+    static INNER: ManuallyDrop<RefCell<Option<Rc<RefCell<Mpi>>>>> =
+        const { ManuallyDrop::new(RefCell::new(None)) };
+}
+
+pub(crate) fn within_operator<T>(inner: Option<Rc<RefCell<Mpi>>>, run: impl FnOnce() -> T) -> T {
+    let outer = INNER.with(|it| it.replace(inner));
+    let result = run();
+    INNER.with(|it| it.replace(outer));
+    result
 }
 
 /// Runs the call of that name, and ends the job if it fails.
 pub fn enter<T>(name: &str, call: impl FnOnce(&mut Mpi) -> Result<T>) -> T {
     let result = MPI.with(|mpi| {
+        let inner = INNER.with(|it| it.borrow().clone());
+        let mpi = inner.as_deref().unwrap_or(mpi);
         let mut mpi = mpi.try_borrow_mut().map_err(|_| "it was called within another MPI call")?;
         ensure!(
             mpi.phase == Phase::Running || ALWAYS_ALLOWED.split(' ').any(|it| it == name),
@@ -55,11 +68,25 @@ pub fn enter<T>(name: &str, call: impl FnOnce(&mut Mpi) -> Result<T>) -> T {
 #[cfg(mpi_library)]
 #[allow(unused_unsafe)]
 mod symbols {
+    use std::ffi::{c_char, c_int};
+
     use crate::{arguments::*, calls, handles::*};
 
     #[used]
-    #[unsafe(link_section = ".init_array")]
-    static START: extern "C" fn() = stencil_mpi_rank::start;
+    #[unsafe(link_section = ".preinit_array")]
+    static START: unsafe extern "C" fn(c_int, *mut *mut c_char, *mut *mut c_char) =
+        stencil_mpi_rank::start;
+
+    /// This and the next replace the C library's, for the program and for its shared libraries.
+    #[unsafe(no_mangle)]
+    unsafe extern "C" fn getenv(name: *const c_char) -> *mut c_char {
+        unsafe { stencil_mpi_rank::read_variable(name) }
+    }
+
+    #[unsafe(no_mangle)]
+    unsafe extern "C" fn secure_getenv(name: *const c_char) -> *mut c_char {
+        unsafe { stencil_mpi_rank::read_variable(name) }
+    }
 
     include!(env!("STENCIL_MPI_SYMBOLS"));
 }

@@ -1,22 +1,26 @@
 //! What a rank writes down before it changes a file.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use stencil_model::files::Version;
 use stencil_paths::{Versions, is_exempt};
 
+use crate::descriptors::link_to;
 use crate::inputs;
+use crate::nameless::{self, StandIns};
 use crate::outputs::Outputs;
 use crate::stage::{self, Stage};
 use crate::store::{
-    self, BLOCK_BYTES, KeptFile, Original, Period, Store, if_there, is_there, sync, unless,
+    self, BLOCK_BYTES, KeptFile, Original, Period, Store, if_there, is_own, is_there, sync, unless,
 };
+use crate::sums::{Blocks, Remembered};
 
 /// A file to which this process has written in the present period.
 #[derive(Default)]
@@ -26,6 +30,8 @@ struct Written {
     /// No rollback needs the bytes from here on.
     kept_len: u64,
     kept_blocks: BTreeSet<u64>,
+    /// Its path and its hashes, if it is long and this process has noted its checksum.
+    hashed: Option<(PathBuf, Blocks)>,
 }
 
 /// What this process has already done in one period.
@@ -47,6 +53,8 @@ pub struct Recorder {
     /// Whether `progress` is known to be of this epoch's period.
     is_current: bool,
     versions: Versions,
+    hashes: Remembered,
+    stand_ins: StandIns,
     /// The paths that it has changed since it was last saved.
     changed: BTreeSet<PathBuf>,
     /// The files that were open then.
@@ -67,6 +75,8 @@ impl Recorder {
             progress: None,
             is_current: false,
             versions: Versions::default(),
+            hashes: Remembered::default(),
+            stand_ins: StandIns::default(),
             changed: BTreeSet::new(),
             held: Vec::new(),
             saved_period: 0,
@@ -76,6 +86,19 @@ impl Recorder {
     /// Notes that `epoch` begins.
     pub fn on_epoch(&mut self, epoch: u64) {
         (self.epoch, self.is_current) = (Some(epoch), false);
+        self.stand_ins.on_epoch();
+    }
+
+    /// The file that takes the place of a [removed one](nameless) for all ranks.
+    pub fn stand_in(&mut self, name: &str, contents: &[u8]) -> Result<PathBuf> {
+        Stage::open(&self.store, &self.store.root, self.rank)?;
+        let place = stage::folder(&self.store, &self.store.root).join(name);
+        Ok(self.stand_ins.make(&place, contents, self.rank).map(|()| place)?)
+    }
+
+    /// Those that restored ranks have made lately.
+    pub fn stand_ins(&self) -> io::Result<Vec<PathBuf>> {
+        nameless::list(&stage::folder(&self.store, &self.store.root))
     }
 
     /// Makes the rank's changes durable before it is saved or ends, and has the next epoch begin a
@@ -113,8 +136,36 @@ impl Recorder {
             outputs.write(&folder.join(format!("outputs-{}", self.rank)))?;
             sync(&folder)?;
         }
+        if open_files.is_some() {
+            self.remember_hashes(epoch)?;
+        }
         (self.epoch, self.is_current, self.saved_period) = (None, false, epoch + 1);
-        self.store.begin_period(self.saved_period)?;
+        self.note_held(self.store.begin_period(self.saved_period)?)
+    }
+
+    /// No rank may be running.
+    fn remember_hashes(&mut self, epoch: u64) -> Result<()> {
+        self.hashes.drop_old(epoch);
+        for ((_, inode), written) in std::mem::take(&mut self.progress()?.written) {
+            if let Some((path, mut blocks)) = written.hashed
+                && path.metadata().is_ok_and(|it| it.ino() == inode)
+            {
+                let overwritten = store::entries(&written.folder, "block")?;
+                for ([_, index, _], _) in overwritten.iter().filter(|it| it.0[0] == inode) {
+                    blocks.0.remove(index);
+                }
+                self.hashes.insert(path, blocks, epoch)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets a resume check the open inputs before it undoes anything.
+    fn note_held(&self, period: Period) -> Result<()> {
+        let folder = period.folder(&self.store.root);
+        for (path, version) in self.held.iter().filter(|it| !matches!(it.1, Version::File { .. })) {
+            self.store.note(&store::place_of_note(&folder, "held", path), path, version)?;
+        }
         Ok(())
     }
 
@@ -122,14 +173,15 @@ impl Recorder {
     pub fn resume(&mut self, job: u64, attempt: u64) -> Result<()> {
         let store = Store::find(&self.working_directory, job, attempt)?;
         store.check_gate()?;
-        let latest = store.periods(u64::MAX)?.due[0].epoch;
+        let latest = store.periods(u64::MAX)?.due[0];
         ensure!(
-            latest >= self.saved_period,
+            latest.epoch >= self.saved_period,
             "the ranks' files have been put back to an earlier checkpoint"
         );
         (self.store, self.versions) = (store, Versions::default());
         (self.progress, self.is_current) = (None, false);
-        self.held.iter().try_for_each(|(path, version)| inputs::check(path, *version))
+        self.held.iter().try_for_each(|(path, version)| inputs::check(path, *version))?;
+        self.note_held(latest)
     }
 
     pub(crate) fn store(&self) -> &Store {
@@ -144,18 +196,34 @@ impl Recorder {
 
     /// Notes the version of a file that is about to be opened, unless this period has changed it.
     pub(crate) fn note_input(&mut self, path: &Path, is_writable: bool) -> Result<()> {
+        self.note_seen("input", path, |versions| {
+            let version = inputs::version(versions, path, is_writable);
+            matches!(version, Version::Contents { .. } | Version::Large { .. }).then_some(version)
+        })
+    }
+
+    /// Notes the user's links on the way to such a file, or where that way ends if there is no file.
+    pub(crate) fn note_way(&mut self, path: &Path) -> Result<()> {
+        let mut turns = inputs::turns(path).into_iter();
+        turns.try_for_each(|(path, version)| self.note_seen("turn", &path, |_| Some(version)))
+    }
+
+    fn note_seen(
+        &mut self,
+        kind: &str,
+        path: &Path,
+        look: impl FnOnce(&Versions) -> Option<Version>,
+    ) -> Result<()> {
         if is_exempt(path, &self.working_directory) {
             return Ok(());
         }
         let period = self.progress()?.period;
-        let place = store::place_of_note(&period.folder(&self.store.root), "input", path);
+        let place = store::place_of_note(&period.folder(&self.store.root), kind, path);
         let change = self.root_for(path).map(|it| name_note(&period.folder(&it), path));
         let is_changed = || change.as_deref().is_some_and(is_there);
         if !is_there(&place) && !is_changed() {
-            let version = inputs::version(&self.versions, path, is_writable);
             // Another rank may have begun to change it meanwhile.
-            if matches!(version, Version::Contents { .. } | Version::Large { .. }) && !is_changed()
-            {
+            if let Some(version) = look(&self.versions).filter(|_| !is_changed()) {
                 self.store.note(&place, path, version)?;
             }
         }
@@ -184,13 +252,63 @@ impl Recorder {
 
     fn keep(&self, folder: &Path, path: &Path, status: Option<Metadata>) -> io::Result<Original> {
         let Some(status) = status else { return Ok(Original::Absent) };
-        let (inode, len, mode) = (status.ino(), status.len(), status.mode());
         if status.is_dir() {
-            return Ok(Original::Folder { mode });
+            return Ok(Original::Folder { mode: status.mode() });
         }
-        let kept = self.store.gated(&store::place_of_file(folder, inode));
-        unless(ErrorKind::AlreadyExists, fs::hard_link(path, kept))?;
-        Ok(Original::File(KeptFile { inode, len, mode, modified: status.modified()? }))
+        let kept = self.store.gated(&store::place_of_file(folder, status.ino()));
+        let inode = match unless(ErrorKind::AlreadyExists, fs::hard_link(path, kept)) {
+            Err(error) if error.raw_os_error() == Some(libc::EPERM) && !is_own(&status) => {
+                self.keep_copy(folder, path, &status)?
+            }
+            linked => linked.map(|()| status.ino())?,
+        };
+        Ok(Original::File(KeptFile { inode, ..KeptFile::of(&status)? }))
+    }
+
+    /// Linux allows no link to another account's file that the user cannot write, although the user
+    /// may remove it. Returns the inode of a copy.
+    fn keep_copy(&self, folder: &Path, path: &Path, status: &Metadata) -> io::Result<u64> {
+        let folder = self.store.gated(folder);
+        let draft = folder.join(format!("draft-{}", self.rank));
+        if status.is_file() {
+            fs::copy(path, &draft)?;
+            File::open(&draft)?.set_modified(status.modified()?)?;
+            sync(&draft)?;
+        } else {
+            std::os::unix::fs::symlink(path.read_link()?, &draft)?;
+        }
+        let inode = draft.symlink_metadata()?.ino();
+        fs::rename(draft, store::place_of_file(&folder, inode)).map(|()| inode)
+    }
+
+    /// Opens a file again that the rank made with a mode, or gave one, which now forbids that.
+    pub fn open_despite_mode<T>(
+        &mut self,
+        path: &Path,
+        open: impl Fn() -> io::Result<T>,
+    ) -> Result<T> {
+        const OWNERS: u32 = 0o600;
+        const TRIES_MAX: usize = 1000;
+        // Another rank may be lending the same bits, and take them back at any moment.
+        for _ in 0..TRIES_MAX {
+            let error = match open() {
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => error,
+                opened => return Ok(opened?),
+            };
+            let file = File::options().read(true).custom_flags(libc::O_PATH).open(path)?;
+            let (status, handle) = (file.metadata()?, link_to(file.as_raw_fd() as usize));
+            ensure!(is_own(&status) && status.is_file(), error);
+            if status.mode() & OWNERS != OWNERS {
+                self.keep_bytes(|| handle.clone(), (status.dev(), status.ino()), 0..0)?;
+                let set = |mode| fs::set_permissions(&handle, Permissions::from_mode(mode));
+                let opened = set(status.mode() | OWNERS).map(|()| open())?;
+                set(status.mode())?;
+                if opened.is_ok() {
+                    return Ok(opened?);
+                }
+            }
+        }
+        Ok(open()?)
     }
 
     /// Keeps a file's length, and its `bytes`, before they change. `handle` is any path to it, such
@@ -206,7 +324,7 @@ impl Recorder {
             self.progress()?.written.extend(written.map(|it| (identity, it)));
         }
         let written = self.progress.as_mut().and_then(|it| it.written.get_mut(&identity));
-        let Written { folder, kept_len, kept_blocks } = written.expect("it is there now");
+        let Written { folder, kept_len, kept_blocks, .. } = written.expect("it is there now");
         let (end, known) = (bytes.end.min(*kept_len), kept_blocks.len());
         if bytes.start >= end {
             return Ok(());
@@ -247,14 +365,39 @@ impl Recorder {
         if status.nlink() > (links + usize::from(has_name)) as u64 {
             check_has_no_other_name(handle, &folder, has_name)?;
         }
-        let kept_len = match original {
-            Some(Original::File(it)) if it.inode == inode => Some(it.len),
-            _ => (links > 0).then_some(status.len()),
+        let kept = match original {
+            Some(Original::File(it)) if it.inode == inode => Some(it),
+            _ => (links > 0).then(|| KeptFile::of(&status)).transpose()?,
         };
-        kept_len.map(|_| self.store.note_writer(&folder, inode)).transpose()?;
+        let mut written = Written { folder, ..Written::default() };
+        if let Some(kept) = kept {
+            let blocks = self.note_sum(&written.folder, &path, handle, kept)?;
+            (written.kept_len, written.hashed) = (kept.len, blocks.map(|it| (path, it)));
+            self.store.note_writer(&written.folder, inode)?;
+        }
         // What it has found holds only if no rollback had begun.
         self.store.check_gate()?;
-        Ok(Some(Written { folder, kept_len: kept_len.unwrap_or(0), ..Written::default() }))
+        Ok(Some(written))
+    }
+
+    /// Notes the checksum of a kept file, unless another rank has. Whichever is first has read the
+    /// file before any wrote to it. Files from before the job are not read.
+    fn note_sum(
+        &mut self,
+        folder: &Path,
+        path: &Path,
+        handle: &Path,
+        kept: KeptFile,
+    ) -> Result<Option<Blocks>> {
+        let (place, mut blocks) =
+            (folder.join(format!("sum-{}", kept.inode)), self.hashes.take(path, kept));
+        if is_there(&place) {
+            return Ok(None);
+        }
+        let is_first_period = self.progress()?.period.epoch == 0;
+        let sum = (!is_first_period).then(|| blocks.complete(handle, kept.len)).transpose()?;
+        self.store.note(&place, path, sum)?;
+        Ok((kept.len > BLOCK_BYTES).then_some(blocks))
     }
 
     /// Finds the present period, at the first use of a file in each epoch.
@@ -318,6 +461,7 @@ fn check_has_no_other_name(handle: &Path, period: &Path, has_name: bool) -> Resu
 /// Whether a path can lead to a lasting file. GNU Fortran removes its scratch files as it makes them.
 pub fn is_stored(path: &Path) -> bool {
     !["/proc", "/sys"].iter().any(|it| path.starts_with(it))
+        && !nameless::is_stand_in(path)
         && !path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"gfortrantmp"))
 }
 

@@ -1,10 +1,12 @@
 //! The built-in kernel whose residents are ranks.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use stencil_model::files::Lineage;
@@ -13,6 +15,7 @@ use stencil_model::{
     Buffer, FieldId, Iteration, Kernel, KernelError, PartitionId, Registry, ResidentKernel, Task,
 };
 use stencil_mpi_files as files;
+use stencil_mpi_image::Fingerprint;
 use stencil_mpi_rank::shared::{Order, Round};
 
 use crate::failure::Failure;
@@ -22,11 +25,13 @@ use crate::relay::{Location, Relay};
 use crate::{output, spawn};
 
 /// The kernel's name. Each launch writes the field of images, and its first parameter is one of the
-/// three phases below. No task of a phase may begin until all those of the one before have ended.
+/// four phases below. No task of a phase may begin until all those of the one before have ended.
 pub const NAME: &str = "mpi";
-/// Starts the processes that are missing, and undoes what lost attempts did to files.
-pub const START: u64 = 0;
-/// Has the new processes open their files.
+/// Finds out whether the ranks that have no process can be restored here, and changes no file.
+pub const CHECK: u64 = 3;
+/// Undoes what lost attempts did to files.
+pub const UNDO: u64 = 0;
+/// Starts the processes that are missing, and has them open their files.
 pub const OPEN: u64 = 1;
 /// Runs the ranks, with the second parameter as their budget. It writes what they print to a second
 /// field, and reduces whether they have ended and a hash of what they have sent.
@@ -35,12 +40,13 @@ pub const RUN: u64 = 2;
 /// Adds the kernel to those that workers have.
 pub fn register(registry: &mut Registry) {
     registry.add_configured(NAME, |config| {
-        let (program, first_job) =
-            postcard::from_bytes(config).map_err(|error| error.to_string())?;
+        let ((program, first_job), path) =
+            postcard::take_from_bytes(config).map_err(|error| error.to_string())?;
         let host = Host::new(program).map_err(|error| Failure::from(error).on_worker())?;
         Ok(Ranks {
             host: host.into(),
             first_job,
+            mailbox: (!path.is_empty()).then(|| files::Mailbox(OsStr::from_bytes(path).into())),
             attempt: OnceLock::new(),
             here: Mutex::default(),
             latest: Mutex::default(),
@@ -51,14 +57,19 @@ pub fn register(registry: &mut Registry) {
 /// One worker's ranks. A rollback loads the kernel afresh, so this lasts for one attempt.
 struct Ranks {
     host: Arc<Host>,
-    /// The job that made the store of the ranks' files.
+    /// The first of the jobs that have led to this one by exports.
     first_job: u64,
-    /// That store's number for this attempt.
-    attempt: OnceLock<u64>,
+    /// A job that an earlier release began has none.
+    mailbox: Option<files::Mailbox>,
+    /// The id of the store of the ranks' files, and its number for this attempt.
+    attempt: OnceLock<(u64, u64)>,
     here: Mutex<BTreeMap<u32, Weak<SharedProcess>>>,
-    /// The latest iteration to be run, and whether the program ended in it.
-    latest: Mutex<Option<(Iteration, Result<bool, KernelError>)>>,
+    /// The latest iteration to be run.
+    latest: Mutex<Option<(Iteration, Outcome)>>,
 }
+
+/// Whether the program ended in an iteration, and for how long the ranks ran.
+type Outcome = Result<(bool, Duration), KernelError>;
 
 /// `None` for a rank that had ended when it was saved.
 type SharedProcess = Mutex<Option<Process>>;
@@ -70,6 +81,11 @@ struct Rank {
     attempt: u64,
     host: Arc<Host>,
     process: Arc<SharedProcess>,
+}
+
+/// The attempt that saved the task's rank, and its image. A rank that has never run has neither.
+fn stored_in<'a>(task: &'a Task<'_>) -> Option<(u64, &'a [u8])> {
+    task.writes[0].split_first_chunk().map(|(attempt, image)| (u64::from_ne_bytes(*attempt), image))
 }
 
 impl Resident for Rank {
@@ -99,61 +115,98 @@ impl Ranks {
         self.host.program.folder.as_ref()
     }
 
-    fn attempt(&self, lineage: &Lineage) -> Result<u64, Failure> {
+    fn attempt(&self, lineage: &Lineage) -> Result<(u64, u64), Failure> {
         if let Some(&attempt) = self.attempt.get() {
             return Ok(attempt);
         }
-        let Lineage { job, attempt, .. } = *lineage;
+        let (mut store, mut job) = (self.first_job, lineage.job);
         let is_current = || stencil_kernels::is_current(*lineage);
-        let number =
-            files::number_attempt(self.folder(), self.first_job, job, attempt, is_current)?;
-        Ok(*self.attempt.get_or_init(|| number))
+        if let Some(mailbox) = &self.mailbox
+            && mailbox.is_foreign()?
+        {
+            // The driver's store has taken the plain id.
+            (store, job) = (!store, !job);
+            mailbox.prepare_own_store(self.folder(), store, job)?;
+        }
+        let number = files::number_attempt(self.folder(), store, job, lineage.attempt, is_current)?;
+        Ok(*self.attempt.get_or_init(|| (store, number)))
     }
 
-    /// Gives the task's partition a process, unless it has one. Rank 0's also sees to the files.
-    fn start(
-        &self,
-        task: &mut Task<'_>,
-        attempt: u64,
-        resident: &mut Option<Box<dyn Resident>>,
-    ) -> Result<(), Failure> {
-        if resident.is_none() {
-            *resident = Some(Box::new(self.restore(task, attempt)?));
-        }
-        if task.partition.0 == 0 {
-            files::prune(self.folder(), self.first_job, attempt)?;
+    fn start(&self, id: u32, image: &[u8]) -> Result<Process, Failure> {
+        let variables = self.mailbox.as_ref().map(|it| it.variables()).transpose()?;
+        Process::start(&self.host, id, image, &variables.unwrap_or_default())
+    }
+
+    /// Checks the image of a rank that an earlier attempt saved.
+    fn check(&self, task: &Task<'_>, order: Order) -> Result<(), Failure> {
+        let Order { job, attempt, .. } = order;
+        let stored = stored_in(task).filter(|it| it.0 != attempt && !it.1.is_empty());
+        let Some((saved_by, image)) = stored else { return Ok(()) };
+        // If the store cannot tell, then the rollback fails, and says why.
+        let will_change = |path: &Path| {
+            files::would_put_back(self.folder(), job, task.iteration.0, path).unwrap_or(true)
+        };
+        let can_be_tried = Fingerprint::of_image(image)?
+            .check_machine_except(will_change)
+            .map_err(Failure::of_unlike_machine)?;
+        // Another cluster may differ in ways that only a restore shows.
+        if can_be_tried && files::generation_of(saved_by) != files::generation_of(attempt) {
+            self.start(task.partition.0, image)?;
         }
         Ok(())
     }
 
-    /// Starts the task's rank from its field. Unless it has only moved, rank 0 first puts the files
-    /// back as they were when it was saved.
-    fn restore(&self, task: &mut Task<'_>, attempt: u64) -> Result<Rank, Failure> {
-        let (id, host, stored) =
-            (task.partition.0, &self.host, std::mem::take(&mut task.writes[0]));
-        let saved_by = stored.get(..size_of::<u64>()).map(bytemuck::pod_read_unaligned);
-        if id == 0 && saved_by != Some(attempt) {
-            let (folder, epoch) = (self.folder(), task.iteration.0);
-            files::check_descent(folder, self.first_job, saved_by.unwrap_or(attempt), epoch)?;
+    /// Rank 0's part in [`UNDO`]. Unless that rank has a process or has only moved, this puts the
+    /// files back as they were when it was saved.
+    fn undo(&self, task: &Task<'_>, order: Order, has_process: bool) -> Result<(), Failure> {
+        let Order { job, attempt, .. } = order;
+        let (folder, epoch, saved_by) =
+            (self.folder(), task.iteration.0, stored_in(task).map(|it| it.0));
+        if !has_process && saved_by != Some(attempt) {
+            files::check_descent(folder, job, saved_by.unwrap_or(attempt), epoch)?;
             // The files of a rank that may be alive would have to be copied.
             spawn::after_kills(|| ());
-            files::roll_back(folder, self.first_job, attempt, epoch)?;
+            files::roll_back(folder, job, attempt, epoch)?;
         }
-        let process = Arc::new(Mutex::new(match stored.get(size_of::<u64>()..) {
+        self.mailbox.iter().try_for_each(|it| it.take_marks(folder, job, attempt))?;
+        Ok(files::prune(folder, job, attempt)?)
+    }
+
+    /// Starts the task's rank from its field, and has it open its files.
+    fn restore(&self, task: &mut Task<'_>, order: Order) -> Result<Rank, Failure> {
+        let id = task.partition.0;
+        let mut process = match stored_in(task).map(|it| it.1) {
             Some([]) => None,
-            image => Some(Process::start(host, id, image.unwrap_or_default())?),
-        }));
+            image => Some(self.start(id, image.unwrap_or_default())?),
+        };
+        task.writes[0] = Buffer::default();
+        process.iter_mut().try_for_each(|it| it.open_files(order))?;
+        let process = Arc::new(Mutex::new(process));
         self.here.lock().insert(id, Arc::downgrade(&process));
-        Ok(Rank { id, field: task.launch.writes[0], attempt, host: host.clone(), process })
+        let (field, host) = (task.launch.writes[0], self.host.clone());
+        Ok(Rank { id, field, attempt: order.attempt, host, process })
+    }
+
+    fn run_rank(
+        &self,
+        task: &mut Task<'_>,
+        order: Order,
+        peers: &mut dyn Peers,
+    ) -> Result<(), KernelError> {
+        let (id, (has_ended, ran)) = (task.partition.0, self.advance(task, order, peers)?);
+        if let Some(process) = &mut *self.process(id)?.lock() {
+            let printed = self.take_printed(process, if id == 0 { ran } else { Duration::ZERO });
+            task.writes[1] = printed.map_err(|it| Failure::from(it).on_worker())?;
+            self.host.image_bytes[id as usize].store(process.private_bytes(), Relaxed);
+        }
+        task.reductions[0].add_boolean(has_ended);
+        // A rank that had ended gives zero. The shift leaves room for the sum.
+        task.reductions[1].add_integer(self.host.segment().slot(id).hash.swap(0, Relaxed) >> 12);
+        Ok(())
     }
 
     /// Runs all this worker's ranks through the iteration, unless an earlier task of it has.
-    fn advance(
-        &self,
-        task: &Task<'_>,
-        order: Order,
-        peers: &mut dyn Peers,
-    ) -> Result<bool, KernelError> {
+    fn advance(&self, task: &Task<'_>, order: Order, peers: &mut dyn Peers) -> Outcome {
         let mut latest = self.latest.lock();
         if let Some((_, outcome)) = latest.as_ref().filter(|it| it.0 == task.iteration) {
             return outcome.clone();
@@ -169,8 +222,32 @@ impl Ranks {
         let locations = workers.into_iter().filter_map(locate).collect();
 
         let order = Order { budget: task.params[1].u64(), ..order };
-        let outcome = Relay::new(self.host.segment(), locations, Some(peers)).run(order);
+        let (relay, began) =
+            (Relay::new(self.host.segment(), locations, Some(peers)), Instant::now());
+        let outcome = relay.run(order, |it| self.keep_last_words(task, it));
+        let outcome = outcome.map(|has_ended| (has_ended, began.elapsed()));
         latest.insert((task.iteration, outcome.map_err(Failure::on_worker))).1.clone()
+    }
+
+    fn take_printed(&self, process: &mut Process, ran: Duration) -> std::io::Result<Buffer> {
+        let printed = process.streams.take(ran)?;
+        if self.host.program.is_logged {
+            output::log(&printed);
+        }
+        Ok(printed)
+    }
+
+    fn keep_last_words(&self, task: &Task<'_>, process: &mut Process) {
+        if let Ok(printed) = self.take_printed(process, Duration::ZERO)
+            && let Some(mailbox) = self.mailbox.as_ref().filter(|_| !printed.is_empty())
+            && let Err(error) = mailbox.leave_last_words(task.iteration.0, process.rank, &printed)
+        {
+            eprintln!(
+                "the last lines of rank {} cannot reach its driver: {}",
+                process.rank,
+                error.kind()
+            );
+        }
     }
 
     fn process(&self, id: u32) -> Result<Arc<SharedProcess>, KernelError> {
@@ -186,29 +263,19 @@ impl ResidentKernel for Ranks {
         peers: &mut dyn Peers,
     ) -> Result<(), KernelError> {
         let (id, lineage) = (task.partition.0, task.lineage.ok_or("it needs a worker")?);
-        let (job, attempt) = (self.first_job, self.attempt(lineage).map_err(Failure::on_worker)?);
+        let (job, attempt) = self.attempt(lineage).map_err(Failure::on_worker)?;
         let (action, round) = (Order::RUN, Round::first(task.iteration.0));
         let order = Order { action, round, budget: 0, job, attempt };
-        let has_ended = match task.params[0].u64() {
-            START => return self.start(task, attempt, resident).map_err(Failure::on_worker),
-            OPEN => {
-                let open =
-                    |process: &mut Process| process.open_files(order).map_err(Failure::on_worker);
-                return self.process(id)?.lock().iter_mut().try_for_each(open);
+        let done = match task.params[0].u64() {
+            RUN => return self.run_rank(task, order, peers),
+            CHECK if resident.is_none() => self.check(task, order),
+            UNDO if id == 0 => self.undo(task, order, resident.is_some()),
+            OPEN if resident.is_none() => {
+                self.restore(task, order).map(|it| *resident = Some(Box::new(it)))
             }
-            _ => self.advance(task, order, peers)?,
+            _ => Ok(()),
         };
-        if let Some(process) = &mut *self.process(id)?.lock() {
-            task.writes[1] = process.streams.take().map_err(|it| Failure::from(it).on_worker())?;
-            if self.host.program.is_logged {
-                output::show(&task.writes[1]);
-            }
-            self.host.image_bytes[id as usize].store(process.private_bytes(), Relaxed);
-        }
-        task.reductions[0].add_boolean(has_ended);
-        // A rank that had ended gives zero. The shift leaves room for the sum.
-        task.reductions[1].add_integer(self.host.segment().slot(id).hash.swap(0, Relaxed) >> 12);
-        Ok(())
+        done.map_err(Failure::on_worker)
     }
 }
 

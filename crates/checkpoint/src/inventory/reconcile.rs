@@ -10,15 +10,13 @@ use stencil_protocol::node::{StoreOrder, ToNode};
 use stencil_protocol::{JobId, MachineName, PackId};
 
 use super::copies::{GroupId, group_of};
-use super::{DISK_BYTES_PER_MS_MIN, Inventory};
+use super::{DISK_BYTES_PER_MS_MIN, Inventory, REPAIR_TIMEOUT_MS};
 use crate::{COPIES, Copysets, Manifest};
 
 /// While machines are being drained, only the limit for each target holds, and it is higher.
 const REPAIRS_MAX: usize = 256;
 const REPAIRS_PER_TARGET_MAX: usize = 4;
 const EVACUATIONS_PER_TARGET_MAX: usize = 16;
-/// A repair is given up after this long, and the time that the slowest disk would need.
-const REPAIR_TIMEOUT_MS: u64 = 15_000;
 const RETRY_MS: u64 = 1_000;
 
 /// What committed state says about a job that packs belong to.
@@ -28,7 +26,7 @@ pub enum Owner<'a> {
     Live(&'a Manifest),
     /// It existed, and has ended.
     Ended,
-    /// It is not in the state, which may be stale. Its packs are left alone.
+    /// It is not in the state, which may be stale or of another log. Its packs are left alone.
     Unknown,
 }
 
@@ -49,20 +47,29 @@ impl Inventory {
         now_ms: u64,
         owner: impl Fn(JobId) -> Owner<'a>,
     ) -> Vec<(MachineName, ToNode)> {
-        self.now_ms = now_ms;
+        (self.now_ms, self.has_waiting_repairs) = (now_ms, false);
         let kept = self.kept.clone();
         let mut orders =
             self.collect_garbage(|group @ (job, checkpoint, field)| match owner(job) {
                 _ if kept.contains(&group) => false,
-                Owner::Live(manifest) => manifest.has_let_go(field, checkpoint),
+                Owner::Live(manifest) => {
+                    manifest.has_let_go(field, checkpoint)
+                        && manifest.guarded_losses(field, checkpoint).is_none()
+                }
                 Owner::Ended => true,
                 Owner::Unknown => false,
             });
+        orders.extend(self.thin_refuges(&owner));
         self.review_backlogs();
         self.expire_repairs();
         self.review_spread();
         orders.extend(self.start_repairs(owner));
         orders
+    }
+
+    /// Whether all repairs have ended, while others waited for their turn. Then reconcile again at once.
+    pub fn is_ready_for_more_repairs(&self) -> bool {
+        self.has_waiting_repairs && self.repairs.is_empty()
     }
 
     /// Keeps these packs from being deleted, in place of those of the last call.
@@ -77,7 +84,10 @@ impl Inventory {
         copies: impl Iterator<Item = &'a (PackId, MachineName)>,
     ) -> Vec<(MachineName, ToNode)> {
         let mut doomed = BTreeMap::<MachineName, Vec<PackId>>::new();
-        for (pack, name) in copies.filter(|(it, _)| manifest.has_let_go(it.field, it.checkpoint)) {
+        for (pack, name) in copies.filter(|(it, _)| {
+            manifest.has_let_go(it.field, it.checkpoint)
+                && manifest.guarded_losses(it.field, it.checkpoint).is_none()
+        }) {
             let others = self.holders(*pack).filter(|&it| it != name && !self.is_stalled(it));
             if others.count() >= COPIES - 1 && self.forget_on(name, *pack) {
                 self.copies.remove(*pack, name, 0);
@@ -87,10 +97,41 @@ impl Inventory {
         deletions(doomed)
     }
 
+    /// Deletes the copies that only a refuge uses, on the machines that its losses would take anyway.
+    fn thin_refuges<'a>(
+        &mut self,
+        owner: impl Fn(JobId) -> Owner<'a>,
+    ) -> Vec<(MachineName, ToNode)> {
+        let mut doomed = BTreeMap::<MachineName, Vec<PackId>>::new();
+        for group @ (job, checkpoint, field) in self.copies.groups() {
+            if let Owner::Live(manifest) = owner(job)
+                && let Some(losses) = manifest.guarded_losses(field, checkpoint)
+                && manifest.has_let_go(field, checkpoint)
+                && !self.kept.contains(&group)
+            {
+                for pack in self.copies.packs(group) {
+                    let is_taken =
+                        |name: &&MachineName| losses.iter().all(|it| it.takes(self.domain(name)));
+                    for name in self.holders(pack).filter(is_taken) {
+                        doomed.entry(name.clone()).or_default().push(pack);
+                    }
+                }
+            }
+        }
+        for (name, packs) in &doomed {
+            for &pack in packs {
+                self.forget_on(name, pack);
+                self.copies.remove(pack, name, 0);
+            }
+        }
+        deletions(doomed)
+    }
+
     /// Takes a pack off a machine's list, and says whether it was there.
     fn forget_on(&mut self, name: &MachineName, pack: PackId) -> bool {
         self.machines.get_mut(name).is_some_and(|machine| {
             machine.verifications.remove(&pack);
+            machine.rebuilt.remove(&pack);
             machine.packs.remove(&pack)
         })
     }
@@ -127,7 +168,13 @@ impl Inventory {
         let now_ms = self.now_ms;
         let expired = self.repairs.extract_if(.., |_, repair| repair.until_ms <= now_ms);
         let targets = Vec::from_iter(expired.filter_map(|(_, repair)| repair.target));
-        targets.iter().for_each(|target| self.note_failure(target));
+        for target in &targets {
+            self.note_failure(target);
+            self.machines
+                .get_mut(target)
+                .into_iter()
+                .for_each(|it| it.intake.on_repair_failed(now_ms));
+        }
     }
 
     fn start_repairs<'a>(
@@ -167,7 +214,10 @@ impl Inventory {
             let busy_max = match evacuated.contains(&pack) {
                 true => EVACUATIONS_PER_TARGET_MAX,
                 false if self.repairs.len() < REPAIRS_MAX => REPAIRS_PER_TARGET_MAX,
-                false => continue,
+                false => {
+                    self.has_waiting_repairs = true;
+                    continue;
+                }
             };
             let has_room = |name: &MachineName| busy.get(name).is_none_or(|it| *it < busy_max);
             if let Some(order) = self.start_repair(pack, manifest, &ring, has_room) {
@@ -178,10 +228,14 @@ impl Inventory {
         orders
     }
 
-    /// Whether a new pack may still be on its way to one of its holders, and that one is not late.
+    /// Whether a new pack may still be on its way to one of its holders, and that one is neither late nor
+    /// back from an absence, which ends its writes.
     fn is_arriving(&self, pack: PackId, manifest: &Manifest) -> bool {
-        let is_expected =
-            |name| self.lacks_on(name, pack) && self.last_failure(name, self.now_ms).is_none();
+        let is_expected = |name| {
+            self.lacks_on(name, pack)
+                && self.last_failure(name, self.now_ms).is_none()
+                && !self.departures.contains_key(name)
+        };
         manifest.pending() == Some(pack.checkpoint)
             && manifest.holders(pack).iter().any(is_expected)
     }
@@ -234,6 +288,7 @@ impl Inventory {
             || (self.is_stalled(&target) && self.is_replicated(pack))
             || (!self.answers(&threat, &target) && !self.is_short_without_stalled(pack));
         if is_useless || !has_room(&target) {
+            self.has_waiting_repairs |= !is_useless;
             return None;
         }
         let mut sources: Vec<_> = entry.holders.iter().collect();
@@ -243,6 +298,7 @@ impl Inventory {
         let sources = sources.into_iter().map(|source| self.machines[source].store).collect();
         let until_ms = self.now_ms + REPAIR_TIMEOUT_MS + entry.bytes / DISK_BYTES_PER_MS_MIN;
         self.repairs.insert(pack, Repair { target: Some(target.clone()), until_ms });
+        self.machines.get_mut(&target)?.intake.on_ordered(pack, self.now_ms);
         Some((target, ToNode::Store(StoreOrder::Copy(pack, sources))))
     }
 
@@ -253,6 +309,7 @@ impl Inventory {
             self.repairs.remove(&pack);
             self.failed_repairs.remove(&pack);
             self.repaired.insert((pack, holder.clone()));
+            self.machines.get_mut(holder).into_iter().for_each(|it| _ = it.rebuilt.insert(pack));
         }
         was_repair
     }
@@ -262,8 +319,12 @@ impl Inventory {
         let until_ms = self.now_ms + RETRY_MS;
         if let Some(repair) = self.repair_onto(pack, target) {
             *repair = Repair { target: None, until_ms };
-            *self.failed_repairs.entry(pack).or_default().entry(target.clone()).or_default() += 1;
+            self.count_failed_repair(pack, target);
         }
+    }
+
+    pub(super) fn count_failed_repair(&mut self, pack: PackId, target: &MachineName) {
+        *self.failed_repairs.entry(pack).or_default().entry(target.clone()).or_default() += 1;
     }
 
     /// Whether this machine has been told to copy this pack, and has yet to answer.

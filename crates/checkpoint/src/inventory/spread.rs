@@ -10,7 +10,7 @@ use stencil_protocol::status::CopyStatus;
 use stencil_protocol::{CorrelatedLoss, FailureDomain, JobId, MachineName, PackId};
 
 use super::{Inventory, Owner};
-use crate::{COPIES, Copysets};
+use crate::{COPIES, Copysets, Manifest};
 
 /// Which packs may be exposed.
 #[derive(Clone, Debug, Default)]
@@ -18,6 +18,8 @@ pub(super) struct Spread {
     /// The losses that would take every machine that can store a copy, or `None` if there is no such
     /// machine or none has a domain. Nothing can be done about them.
     unavoidable: Option<BTreeSet<CorrelatedLoss>>,
+    /// The connected machines that count although they are late.
+    awaited: BTreeSet<MachineName>,
     /// The packs whose holders have changed, and when to copy each if it is exposed.
     suspects: BTreeMap<PackId, u64>,
 }
@@ -54,11 +56,18 @@ impl Inventory {
     pub fn copy_status<'a>(&self, owner: impl Fn(JobId) -> Owner<'a>) -> CopyStatus {
         let mut status = CopyStatus::default();
         for group @ (job, checkpoint, field) in self.copies.groups() {
-            let Owner::Live(manifest) = owner(job) else { continue };
+            let Owner::Live(manifest) = owner(job) else {
+                status.unknown_jobs.extend(matches!(owner(job), Owner::Unknown).then_some(job));
+                continue;
+            };
             if manifest.uses(field, checkpoint) && manifest.pending() != Some(checkpoint) {
                 for entry in self.copies.entries(group) {
                     let count = entry.holders.len() as u32;
                     status.copies_min = Some(status.copies_min.map_or(count, |it| it.min(count)));
+                    let disks =
+                        entry.holders.iter().map(|it| self.machines[it].file_system.ok_or(it));
+                    let count = BTreeSet::from_iter(disks).len() as u32;
+                    status.disks_min = Some(status.disks_min.map_or(count, |it| it.min(count)));
                     let domains = entry.holders.iter().map(|it| self.domain(it));
                     status.fatal_losses.extend(CorrelatedLoss::taking_all(domains));
                 }
@@ -67,14 +76,37 @@ impl Inventory {
         status
     }
 
+    /// The losses that would take every copy of some pack of the pending checkpoint. It costs O(packs).
+    pub fn risks_of_pending(&self, manifest: &Manifest) -> BTreeSet<CorrelatedLoss> {
+        self.risks(manifest.pending_packs())
+    }
+
+    /// The same for the saved checkpoint, unless it lacks copies.
+    pub fn risks_of_saved(&self, manifest: &Manifest) -> Option<BTreeSet<CorrelatedLoss>> {
+        let is_whole = manifest.saved_packs().all(|pack| self.is_replicated(pack));
+        is_whole.then(|| self.risks(manifest.saved_packs()))
+    }
+
+    fn risks(&self, packs: impl Iterator<Item = PackId>) -> BTreeSet<CorrelatedLoss> {
+        let mut risks = BTreeSet::new();
+        for pack in packs {
+            let readable = self.staying_holders(pack).filter(|it| !self.is_stalled(it));
+            let domains = Vec::from_iter(readable.map(|it| self.domain(it)));
+            risks.extend(CorrelatedLoss::taking_all(domains.iter().copied()));
+        }
+        risks
+    }
+
     /// The first avoidable loss that would take all of these connected machines. Those that are
-    /// drained or stalled do not count.
+    /// drained do not count, nor those that are stalled and not awaited.
     pub(crate) fn threat<'a>(
         &'a self,
         holders: impl Iterator<Item = &'a MachineName>,
     ) -> Option<CorrelatedLoss> {
         let unavoidable = self.spread.unavoidable.as_ref()?;
-        let holders = holders.filter(|it| !self.drained.contains(it) && !self.is_stalled(it));
+        let holders = holders.filter(|it| {
+            !self.drained.contains(it) && (!self.is_stalled(it) || self.is_awaited(it))
+        });
         let domains = Vec::from_iter(holders.map(|it| self.domain(it)));
         CorrelatedLoss::taking_all(domains.iter().copied()).find(|it| !unavoidable.contains(it))
     }
@@ -91,12 +123,14 @@ impl Inventory {
 
     /// Works out which losses can be avoided now. It costs O(machines), and O(copies) if they change.
     pub(super) fn review_spread(&mut self) {
-        let domains = self.connected().filter(|it| self.takes_copies(it)).map(|it| self.domain(it));
-        let domains = Vec::from_iter(domains);
-        let unavoidable = (domains.iter().any(|it| **it != FailureDomain::default()))
-            .then(|| CorrelatedLoss::taking_all(domains.iter().copied()).collect());
+        let (mut awaited, domains) = self.review_awaited();
+        let unavoidable: Option<BTreeSet<_>> =
+            (domains.iter().any(|it| **it != FailureDomain::default()))
+                .then(|| CorrelatedLoss::taking_all(domains.iter().copied()).collect());
+        awaited.retain(|_| unavoidable.is_some());
+        self.spread.awaited = awaited;
         if unavoidable != self.spread.unavoidable {
-            self.spread = Spread { unavoidable, suspects: BTreeMap::new() };
+            (self.spread.unavoidable, self.spread.suspects) = (unavoidable, BTreeMap::new());
             let packs = self.machines.values().flat_map(|it| &it.packs).copied();
             self.spread.suspect(packs, self.now_ms + self.grace_ms);
         }
@@ -117,10 +151,14 @@ impl Inventory {
     }
 
     fn takes_copies(&self, name: &MachineName) -> bool {
-        !self.drained.contains(name) && !self.is_stalled(name) && self.is_sound(name, self.now_ms)
+        self.is_prompt(name) || self.is_awaited(name)
     }
 
-    fn domain(&self, name: &MachineName) -> &FailureDomain {
+    pub(super) fn is_awaited(&self, name: &MachineName) -> bool {
+        self.spread.awaited.contains(name) && !self.drained.contains(name)
+    }
+
+    pub(super) fn domain(&self, name: &MachineName) -> &FailureDomain {
         &self.machines[name].domain
     }
 }

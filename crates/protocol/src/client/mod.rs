@@ -121,6 +121,8 @@ pub enum Request {
     /// The files that a new driver of the named job must leave alone: none if the job has ended, unless
     /// that driver only repeats the job. Answered by `Results`.
     Results { name: String, is_repeated: bool },
+    /// Like `Events` with `follow`, for the job that was submitted under this key. The name is for a refusal to quote.
+    FollowSubmission { submission: RetryKey, name: String, from: u64 },
 }
 
 impl Request {
@@ -159,6 +161,8 @@ pub enum Exporting {
     Every(u64),
     /// No longer from time to time.
     Stop,
+    /// Now, from the older checkpoint that is kept because no newer one has a durable or second-zone copy.
+    Older,
 }
 
 /// What has come of an export or a resume that was accepted.
