@@ -6,7 +6,10 @@ use std::fs::{self, DirBuilder, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
 
+use stencil_durable::{Draft, seal, sync_changes, unseal};
+use stencil_paths::stores::if_there;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_128};
 
 /// The digest of a path at which there is nothing.
@@ -39,14 +42,28 @@ impl Found {
         } else {
             hash(path)
         };
-        let changed_ms = (status.ctime() * 1000 + status.ctime_nsec() / 1_000_000) as u64;
-        Self { len: status.len(), digest, changed_ms }
+        Self { len: status.len(), digest, changed_ms: changed_ms(&status) as u64 }
     }
 
     /// The hash of all its bytes. A large file is read now.
     pub fn hash(self, path: &str) -> u64 {
         if self.len > HASHED_BYTES_MAX { hash(path) } else { self.digest }
     }
+}
+
+fn changed_ms(status: &fs::Metadata) -> i64 {
+    status.ctime() * 1000 + status.ctime_nsec() / 1_000_000
+}
+
+/// How far the clock that stamps the files beside a `mark` is ahead of this process's, if it differs.
+pub(super) fn skew_ms(mark: &Path) -> Option<i64> {
+    /// Files are stamped by a clock that stands still for up to so long.
+    const TICK_MS: i64 = 20;
+    let now = || Some(SystemTime::now().duration_since(UNIX_EPOCH).ok()?.as_millis() as i64);
+    let before = now()?;
+    fs::set_permissions(mark, mark.metadata().ok()?.permissions()).ok()?;
+    let stamp = changed_ms(&mark.metadata().ok()?);
+    (!(before - TICK_MS..=now()?).contains(&stamp)).then_some(stamp - before + TICK_MS)
 }
 
 pub(super) fn hash(path: &str) -> u64 {
@@ -102,8 +119,11 @@ impl Mark {
         self.is_doubled || now <= self.until && !is_as_then
     }
 
+    /// One that is there but cannot be read stands for changes at all moments, to unknown contents.
     pub fn load(file: &Path) -> Option<Self> {
-        load_words(file).map(Self::from_words)
+        let unknown =
+            || file.exists().then_some([ABSENT - 1, 0, ABSENT - 1, u64::MAX, u64::MAX, 0]);
+        load_words(file).or_else(unknown).map(Self::from_words)
     }
 
     pub fn save(&self, file: &Path) -> io::Result<()> {
@@ -136,14 +156,29 @@ impl Mark {
 }
 
 fn load_words<const N: usize>(file: &Path) -> Option<[u64; N]> {
-    let words: [[u8; 8]; N] = fs::read(file).ok()?.as_chunks().0.try_into().ok()?;
+    let bytes = fs::read(file).ok()?;
+    // The marks of a cluster of format 3 are the bare words.
+    let bytes = if bytes.len() == 8 * N { &bytes } else { unseal(&mut &bytes[..])? };
+    let words: [[u8; 8]; N] = bytes.as_chunks().0.try_into().ok()?;
     Some(words.map(u64::from_le_bytes))
 }
 
+/// They are on disk before the change that they tell of can be.
 fn save_words(words: &[u64], file: &Path) -> io::Result<()> {
-    // A driver that died between emptying it and writing it would leave no mark.
-    let mut file = File::options().write(true).create(true).truncate(false).open(file)?;
-    file.write_all(&Vec::from_iter(words.iter().flat_map(|it| it.to_le_bytes())))
+    let bytes = seal(&Vec::from_iter(words.iter().flat_map(|it| it.to_le_bytes())));
+    // So few bytes are overwritten whole or not at all, and that takes only one sync.
+    if let Some(mut file) = if_there(File::options().write(true).open(file))? {
+        return file.write_all(&bytes).and_then(|()| file.sync_data());
+    }
+    let draft = Draft::new(file, 0o600)?;
+    draft.file().write_all(&bytes)?;
+    draft.replace()
+}
+
+/// Makes a folder of marks and the user's store around it, durably.
+fn make_folder(folder: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    sync_changes(folder.ancestors().take(2))
 }
 
 /// Where one job keeps its marks.
@@ -172,7 +207,7 @@ impl Stores {
         let head = [self.job, self.exported.unwrap_or(self.job), left.unwrap_or(ABSENT)];
         let words = [&head[..], &mark.words()].concat();
         save_words(&words, &file).or_else(|error| {
-            DirBuilder::new().recursive(true).mode(0o700).create(file.parent().ok_or(error)?)?;
+            make_folder(file.parent().ok_or(error)?)?;
             save_words(&words, &file)
         })
     }
@@ -208,7 +243,7 @@ impl Stores {
         mark.save(file).or_else(|error| {
             let store = file.parent().ok_or(error)?;
             self.link(store);
-            DirBuilder::new().recursive(true).mode(0o700).create(store)?;
+            make_folder(store)?;
             mark.save(file)
         })
     }
