@@ -13,6 +13,7 @@ use rustix::rand::{GetRandomFlags, getrandom};
 
 use crate::exemptions::{is_exempt, may_hold_data, resolve};
 use crate::library::{self, Functions};
+use crate::shadow;
 use crate::wire::{Access, Answer, Call, Message, Notice, RawCall};
 
 /// Room for three paths.
@@ -154,7 +155,9 @@ fn decide(call: &RawCall<'_>, given: &Path, pid: u32, handler: &mut dyn Handler)
         handler.on_notice(Notice::Lost(path), pid);
     }
     let is_unwatched = |it: &Path| access != Access::Run && is_exempt(it, working_directory);
-    let hears_exempt = handler.hears_exempt(access);
+    // In a check, a read must follow a change to its private copy.
+    let hears_exempt =
+        handler.hears_exempt(if shadow::is_in_check() { Access::Update } else { access });
     let is_ignored = |it: &Path| is_unwatched(it) && !(hears_exempt && may_hold_data(it));
     // A cache in the home folder stays exempt if it is a link to another disk.
     let is_plain = !given.components().any(|it| it == Component::ParentDir);
@@ -180,7 +183,9 @@ fn decide(call: &RawCall<'_>, given: &Path, pid: u32, handler: &mut dyn Handler)
         let answer = match is_ignored(&path) {
             true if !is_diverted => break,
             true => return Answer::Redirect(path),
-            false => handler.on_call(&Call { access, path: path.clone(), pid, is_exempt }),
+            false => shadow::answer(&Call { access, path: path.clone(), pid, is_exempt }, |it| {
+                handler.on_call(it)
+            }),
         };
         let place = match &answer {
             Answer::Through(gate) if is_diverted => return Answer::Redirect(gate.to(&path)),

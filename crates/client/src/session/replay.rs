@@ -49,7 +49,9 @@ pub(super) struct Replay {
     imported: Option<u64>,
     end: u64,
     /// Up to here, the fingerprints are those of an earlier release.
-    pub trusted: u64,
+    pub earlier_end: u64,
+    /// Whether the script is known to be the one that made those.
+    pub is_same_script: bool,
     /// The record may have a gap from here on, until the driver has skipped over it.
     readable: u64,
     /// The offset of the buffer's first byte.
@@ -100,7 +102,8 @@ impl Replay {
         (past.end.record > 0).then(|| Self {
             imported: record.map(|record| record.bytes),
             end: past.end.record,
-            trusted: 0,
+            earlier_end: 0,
+            is_same_script: false,
             readable: past.first_point.map_or(past.end.record, |first| first.record),
             offset: 0,
             buffer: BytesMut::new(),
@@ -148,7 +151,7 @@ impl Replay {
 
     /// Whether enough of the record is here for the driver's next call.
     pub fn is_ready(&self) -> bool {
-        self.next.is_some() || self.is_import_due() || self.is_over()
+        self.next.is_some() || self.landed.is_some() || self.is_import_due() || self.is_over()
     }
 
     /// What becomes of the next entry if it is a block that ends no iteration, given the open one.
@@ -158,6 +161,10 @@ impl Replay {
         body: &Body,
         fingerprint: impl Fn() -> Fingerprint,
     ) -> Result<Option<RecordedCut>, Stop> {
+        // An interrupted skip is made again, and what lies beyond it is not for the open block.
+        if self.is_skipping() {
+            return Ok(None);
+        }
         let decide = |entry: &Entry| {
             let fits = !body.ops.is_empty() && entry.scalars().len() == body.registers as usize;
             if fits
@@ -264,8 +271,12 @@ impl Replay {
             return Ok(());
         }
         let entry = self.take(kind)?;
+        let is_earlier =
+            self.offset <= self.earlier_end && matches!(statement, Statement::Block(_));
         let (made, is_same, is_same_code) = match statement {
-            Statement::Block(it) if self.offset <= self.trusted => (it.body.registers, true, true),
+            Statement::Block(it) if is_earlier && self.is_same_script => {
+                (it.body.registers, true, true)
+            }
             Statement::Block(block) => {
                 let (ours, theirs) = (block.fingerprint, entry.fingerprint());
                 let is_same_code = ours.code == theirs.code || theirs.code == CUT_TO_DISCARD;
@@ -277,6 +288,12 @@ impl Replay {
             && (is_same || is_lenient || !self.edits.is_awaited)
         {
             return Err(self.diverged("its launches make another number of values"));
+        } else if !is_same && !is_lenient && is_earlier {
+            return Err(self.diverged(
+                "commit 2c8e4fa recorded these launches in a form that cannot be compared. If the \
+                 script, its arguments and its inputs are unchanged, say so with `stencil run \
+                 --same-script`",
+            ));
         } else if !is_same && !is_lenient {
             let how = match statement {
                 Statement::Block(_) => format!(
@@ -441,5 +458,28 @@ fn action(kind: Kind) -> &'static str {
         Kind::RestartPoint => "begins its resumable loop",
         Kind::Import => "loads its export",
         Kind::Finish => "finishes",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stencil_model::RestartPoint;
+
+    use super::*;
+
+    #[test]
+    fn a_driver_whose_skip_was_interrupted_can_call_again() {
+        let (data, args, handles, edited) = Default::default();
+        let point = Statement::RestartPoint(RestartPoint { data, args, handles, edited });
+        let entry = Entry::new(&point, std::iter::empty());
+        let record = Bytes::from([&entry.header()[..], &entry.bytes[..]].concat());
+        let end = Bookmark { record: record.len() as u64, ..Bookmark::default() };
+        let mut replay = Replay::new(&Past { end, ..Past::default() }).unwrap();
+        replay.on_bytes(0, &record).unwrap();
+        replay.skip_to(Bookmark::default()).unwrap();
+        assert!(!replay.is_ready());
+        replay.on_bytes(0, &record).unwrap();
+        assert!(replay.is_ready(), "the repeated call begins by waiting for this");
+        assert!(replay.take_landing().is_some() && replay.is_over());
     }
 }
