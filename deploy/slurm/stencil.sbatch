@@ -42,6 +42,8 @@ restart=$shared_restart${member:+/member$member}
 # Exports of the script's other jobs, and what one batch job tells the next.
 other_jobs=$restart/other-jobs notes=$restart/.batch
 line=$(printf '%q ' "$@")
+# The same, with the variables that it was submitted with.
+whole_line=$line$(env -0 | grep -zvE '^(SLURMD?_\w+|STENCIL_CLUSTER|TMPDIR|HOSTNAME|_)=' | sort -z | sha256sum)
 readonly OUT_OF_TIME=75 JOIN_SECONDS=60 STRANDED_SECONDS=30 WATCH_SECONDS=600
 readonly ENDED='finished|failed|cancelled' FINISHED='"state":"finished"'
 # A checkpoint is not shown as saved while a part of its job's record is out of reach.
@@ -185,7 +187,9 @@ exported_others() {
 }
 
 has_export() { holds_export "$restart" || [[ -n $(exported_others) ]]; }
-names() { sed -n 's/.*"name":"\([^"]*\)".*/\1/p'; }
+# The names of the listed jobs, a line each, as JSON spells them. `unescaped` gives one as it is.
+names() { sed -nE 's/.*"name":"(([^"\\]|\\.)*)".*/\1/p' | sort -u; }
+unescaped() { sed 's/\\\(.\)/\1/g' <<<"$1"; }
 unfinished() { grep -vE '"state":"(finished|cancelled)"' || true; }
 is_allocated() { [[ " ${hosts[*]} " == *" $1 "* ]]; }
 is_preempted() { [[ $(squeue --noheader --jobs="$SLURM_JOB_ID" --Format=State,PreemptTime) =~ ^RUNNING\ +[0-9] ]]; }
@@ -276,8 +280,9 @@ job_state() {
 
 # Makes each job that has an export from its newest one. The driver makes the others.
 begin_job() {
-    local name
+    local name listed
     if ! has_export; then
+        rm -f "$notes"/{commands,after-a-finished-job}
         [[ -z $member ]] || ! holds_export "$shared_restart" ||
             refuse "the export in $shared_restart may be another member's. Move it to $restart if it is this one's."
         return 0
@@ -290,7 +295,8 @@ begin_job() {
         refuse "the script would repeat a job that has ended, over its results, on its way to the one" \
             "that was exported. Move those results away, and submit the same line with STENCIL_RERUN=0."
     echo "stencil: going on from the newest export in $restart" >&2
-    for name in $(exported_others); do "$STENCIL" resume "$other_jobs/$name" --name "$name" >&2; done
+    mapfile -t listed < <(exported_others)
+    for name in "${listed[@]}"; do "$STENCIL" resume "$other_jobs/$name" --name "$name" >&2; done
     holds_export "$restart" || return 0
     "$STENCIL" resume "$restart" >&2
     [[ -e $notes/after-a-finished-job ]] || is_rerun=1
@@ -298,7 +304,7 @@ begin_job() {
 
 # Readies the job of a cluster that has been started again. Nothing may be removed unless it is found.
 recover_job() {
-    local state jobs name
+    local state jobs name listed
     jobs=$("$STENCIL" jobs --json)
     state=$(job_state)
     # Slurm may requeue a batch job before its driver has opened anything.
@@ -313,8 +319,9 @@ recover_job() {
             "on its way to a later one. Move those results away, and any exports in $restart," \
             "and add STENCIL_RERUN=0 to the recovery."
         # A later job that had failed would otherwise begin anew.
-        for name in $(grep -F '"state":"failed"' <<<"$jobs" | names); do
-            "$STENCIL" retry "$name" >&2 || true
+        mapfile -t listed < <(grep -F '"state":"failed"' <<<"$jobs" | names)
+        for name in "${listed[@]}"; do
+            "$STENCIL" retry "$(unescaped "$name")" >&2 || true
         done
     elif [[ -z $state || ($state == failed && ! $jobs =~ $HAS_WORK) ]]; then
         begin_job
@@ -352,18 +359,21 @@ prepare_export() {
     [[ $1 != "$STENCIL_JOB" ]] || folder=$restart
     mkdir -p "$notes" || return 1
     grep -qsxF -- "$line" "$notes/commands" || echo "$line" >>"$notes/commands" || return 1
-    [[ $2 != *"$FINISHED"* ]] || touch "$notes/after-a-finished-job" || return 1
+    [[ $1 == "$STENCIL_JOB" || $2 != *"$FINISHED"* ]] || touch "$notes/after-a-finished-job" || return 1
     sync "$notes"/* "$notes" || return 1
     echo "$folder"
 }
 
 export_periodically() {
-    local name jobs folder asked=' '
+    local name listed jobs folder
+    local -A asked=()
     while :; do
         jobs=$("$STENCIL" jobs --json) || true
-        for name in $(unfinished <<<"$jobs" | names); do
-            [[ $asked != *" $name "* ]] && folder=$(prepare_export "$name" "$jobs") || continue
-            if "$STENCIL" export "$name" "$folder" --every "$1"; then asked+="$name "; fi
+        mapfile -t listed < <(unfinished <<<"$jobs" | names)
+        for name in "${listed[@]}"; do
+            name=$(unescaped "$name")
+            [[ -z ${asked[$name]:-} ]] && folder=$(prepare_export "$name" "$jobs") || continue
+            if "$STENCIL" export "$name" "$folder" --every "$1"; then asked[$name]=1; fi
         done
         sleep 5
     done >/dev/null 2>&1
@@ -385,16 +395,18 @@ current_jobs() { "$STENCIL" status --json | grep '"leader":true' >/dev/null && "
 
 # Exports each job that has not finished or been cancelled. Fails if the stores may still hold work.
 export_work() {
-    local jobs name folder answer unsafe=()
+    local jobs listed spelt name folder answer unsafe=()
     jobs=$(current_jobs) || return 1
-    for name in $(unfinished <<<"$jobs" | names | sort -u); do
+    mapfile -t listed < <(unfinished <<<"$jobs" | names)
+    for spelt in "${listed[@]}"; do
+        name=$(unescaped "$spelt")
         folder=$(prepare_export "$name" "$jobs") || return 1
         if answer=$(export_job "$name" "$folder" 2>&1); then
             is_exported=1
         else
             # An export also fails if the job finishes meanwhile.
             jobs=$(current_jobs) || return 1
-            ! has_work "$name" "$answer" <<<"$jobs" || unsafe+=("$name")
+            ! has_work "$spelt" "$answer" <<<"$jobs" || unsafe+=("$name")
         fi
         echo "$answer" >&2
     done
@@ -405,8 +417,9 @@ export_work() {
 # Whether a listed job, whose export gave this answer, has a checkpoint. The list shows no provisional one.
 has_work() {
     local listed
-    listed=$(unfinished | grep -F "\"name\":\"$1\"") || return 1
-    [[ $listed =~ $HAS_WORK || ! $2 =~ $NO_CHECKPOINT ]]
+    listed=$(grep -F "\"name\":\"$1\"") || return 0
+    listed=$(unfinished <<<"$listed")
+    [[ -n $listed && ($listed =~ $HAS_WORK || ! $2 =~ $NO_CHECKPOINT) ]]
 }
 
 has_only_finished_jobs() {
@@ -415,12 +428,14 @@ has_only_finished_jobs() {
 }
 
 # A batch job that was queued to carry this run on must not repeat it. One that is submitted later may.
+# Without an export to carry on from, that is one which waits for another, and is the same in every way.
 tell_queued_jobs() {
-    local id
-    for id in $(squeue --noheader --me --array --name="$SLURM_JOB_NAME" --states=PENDING --format=%i); do
-        [[ $id == *"$member" ]] || continue
-        mkdir -p "$notes" && echo "$line" >"$notes/finished-before-$id" && sync "$notes"/* "$notes"
-    done
+    local id dependency repeat=$whole_line
+    ! has_export || repeat=$line
+    while read -r id dependency; do
+        [[ $id == *"$member" && ($repeat == "$line" || $dependency == *unfulfilled*) ]] || continue
+        mkdir -p "$notes" && echo "$repeat" >"$notes/finished-before-$id" && sync "$notes"/* "$notes"
+    done < <(squeue --noheader --me --array --name="$SLURM_JOB_NAME" --states=PENDING --format='%i %E')
 }
 
 # Runs a function in the background, until the clean-up. Bash reports the killing of any job that it owns.
@@ -501,7 +516,7 @@ earlier_nodes=$SLURM_JOB_NODELIST watchers=() without_log=()
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 if ! is_private "$STENCIL_CLUSTER" && is_private "$at_home"; then STENCIL_CLUSTER=$at_home; fi
 # The folder is there already in a recovery, and when Slurm has requeued this batch job under its old id.
-if grep -qsxF -- "$line" "$notes/finished-before-${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}$member"; then
+if grep -qsxF -e "$line" -e "$whole_line" "$notes/finished-before-${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}$member"; then
     echo "stencil: $STENCIL_JOB finished while this batch job was queued, so it is not run again" >&2
     exit 0
 elif is_own "$finished_mark"; then

@@ -21,7 +21,7 @@ export STENCIL_NODE_OPTIONS="--cores 2"
 unset STENCIL_CLUSTER STENCIL_JOB STENCIL_RERUN
 # Its tasks only wait, so it takes about 20 s on four nodes of any host.
 readonly JOB=(bench ring --grid 4x4 --steps 500 --task-us 5000 --kernel wait --json)
-readonly SLOW='preempt|one_other_node|lacks|finds_no_work|killed_driver|two_nodes|of_another'
+readonly SLOW='preempt|one_other_node|lacks|finds_no_work|killed_driver|two_nodes|of_another|any_name'
 
 eventually() {
     local deadline=$((SECONDS + 180))
@@ -590,8 +590,12 @@ test_no_run_goes_on_from_the_export_of_another() {
     expect_end 0
     grep -q "sweep_1 waits at iteration [1-9]" "slurm-${id}_1.out"
     [[ $(<"slurm-${id}_2.out") != *"waits at"* ]]
+    echo 'import stencil; stencil.Job().misspelt()' >typo.py
+    submit stencil 1 run typo.py
+    expect_end 1
     submit stencil 3 run model.py -- unstable
     expect_end 1
+    [[ $(<stencil.restart/.batch/commands) != *typo* ]]
     submit stencil 1 run model.py
     expect_end 1
     has_logged "export of another command"
@@ -602,17 +606,19 @@ test_no_run_goes_on_from_the_export_of_another() {
 
 test_an_allocation_that_was_queued_behind_the_last_does_not_repeat_it() {
     write_mortal
-    local queued
-    queued=$(sbatch --parsable --hold --job-name=chain "$script" "$STENCIL" run mortal.py -- never)
-    submit chain 1 run mortal.py -- never
-    eventually test -e opened
-    scontrol update JobId="$queued" Dependency="afterany:$id"
-    scontrol release "$queued"
-    id=$queued expect_end 0
-    [[ $(wc -l <opened) == 1 ]]
-    submit chain 1 run mortal.py -- never
+    local first seed
+    # The second repeats the first, and the third is another run.
+    for seed in 1 1 2; do
+        id=$(SEED=$seed sbatch --parsable --hold --dependency=singleton --job-name=chain "$script" "$STENCIL" run mortal.py -- never)
+        [[ -z ${first:-} ]] || scontrol release "$id"
+        first=${first:-$id}
+    done
+    scontrol release "$first"
     expect_end 0
     [[ $(wc -l <opened) == 2 ]]
+    submit chain 1 run mortal.py -- never
+    expect_end 0
+    [[ $(wc -l <opened) == 3 ]]
 }
 
 test_a_scripts_second_job_is_exported() {
@@ -628,6 +634,18 @@ test_a_scripts_second_job_is_exported() {
     STENCIL_RERUN=0 submit sea 1 run model.py
     expect_end 0
     expect_log "sea-2 waits at iteration 30" "the total is 320.0"
+}
+
+test_any_name_is_exported_and_goes_to_the_job_that_its_number_picks() {
+    write_model
+    sed -i 's/^ARGUMENTS/with stencil.Job() as first: first.graph(1)\n&/' model.py
+    submit 'north "sea" *' 1 run model.py --job-number 2 -- stuck
+    eventually test -e stuck
+    scancel --batch --signal=USR1 "$id"
+    expect_end 75
+    submit 'north "sea" *' 1 run model.py --job-number 2
+    expect_end 0
+    expect_log "waits at iteration 30" "the total is 320.0"
 }
 
 test_an_export_that_was_never_completed_is_passed_over() {

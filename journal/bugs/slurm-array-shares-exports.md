@@ -8,4 +8,6 @@
 
 **Fix.** Each member has its own job name and subfolder. The commands that have exported are noted, and a line with no name and no `STENCIL_RESTART` is refused another's export.
 
+**What it first made worse.** An independent tester (a model) found that a mistyped line, which exported nothing, had the corrected one refused. A folder with no export now loses those notes.
+
 **Test.** `test_no_run_goes_on_from_the_export_of_another` in `deploy/slurm/test.sh`.
