@@ -151,8 +151,9 @@ def test_arrays_are_aligned_as_in_the_reference_run(cluster, tmp_path):
 def test_the_words_after_the_program_are_its_own(tmp_path):
     build_loop(tmp_path, before="puts(argv[2])", each="break")
     (tmp_path / "stencil.toml").write_text("[mpirun]\nranks = 1")
-    line = "mpirun --config stencil.toml --reference ./model --config model.toml"
-    assert run(*line.split(), cwd=tmp_path)[0] == "model.toml\n"
+    for own in "-n 1", "--config stencil.toml":
+        line = f"mpirun {own} --reference ./model --config model.toml"
+        assert run(*line.split(), cwd=tmp_path)[0] == "model.toml\n"
 
 
 def test_a_reference_run_raises_its_limit_on_open_files(tmp_path):
