@@ -8,4 +8,6 @@
 
 **Fix.** An export takes a provisional checkpoint, since it is itself the lasting copy. If an export fails, the script keeps the stores unless the answer says that there is no checkpoint.
 
-**Test.** `test_one_or_two_nodes_export_at_the_time_limit` in `deploy/slurm/test.sh`.
+An independent tester (a model) then found that periodic exports stopped after the first, since they waited for a newer checkpoint. They now ask for one.
+
+**Test.** `periodic_exports_go_on_with_two_machines` in the controller, and `test_one_or_two_nodes_export_at_the_time_limit` in `deploy/slurm/test.sh`.

@@ -182,6 +182,20 @@ fn the_export_of_a_job_that_waits_for_its_checkpoint_fails_and_names_the_holders
 }
 
 #[test]
+fn periodic_exports_go_on_with_two_machines() {
+    let (mut world, mut driver) = running(2, |_| ());
+    world.ask(export(9001, "/periodic", Exporting::Every(10_000)));
+    for _ in 0..600 {
+        driver.run(&mut world, 100);
+        world.run_store_requests();
+    }
+    let events = world.events("job");
+    let exported = events.iter().filter(|it| matches!(it.kind, EventKind::Exported { .. }));
+    let iterations: Vec<_> = exported.map(|it| it.iteration).collect();
+    assert!(iterations.len() >= 5 && iterations.is_sorted_by(|a, b| a < b), "{iterations:?}");
+}
+
+#[test]
 fn exports_to_other_folders_do_not_put_off_the_periodic_ones() {
     let (mut world, mut driver) = running(3, |_| ());
     world.ask(export(9001, "/periodic", Exporting::Every(10_000)));

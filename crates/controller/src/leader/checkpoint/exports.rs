@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use stencil_checkpoint::export::{Export, Import, Step};
-use stencil_checkpoint::{Demand, Inventory, Manifest};
+use stencil_checkpoint::{COPIES, Demand, Inventory, Manifest};
 use stencil_model::{Failure, Iteration};
 use stencil_protocol::export::Contents;
 use stencil_protocol::node::StoreRequestId;
@@ -143,8 +143,15 @@ fn begin(
     let awaits_driver = has_driver && job.export_awaits_driver(wall_ms);
     let is_on_workers = job.is_running() && job.run.placed;
     let can_save = has_machines && !is_stalled && job.waiting.is_empty();
-    let due_folder = exports.due_folder(manifest.saved(), wall_ms);
-    let needs_better_cut = can_save && is_on_workers && !job.is_export_boundary(job.history.base);
+    // On too few machines, new work gets a checkpoint only if an export asks for one.
+    let is_unsaved = can_save
+        && is_on_workers
+        && inventory.staying().nth(COPIES - 1).is_none()
+        && job.committed.statement > job.history.base.statement;
+    let next = is_unsaved.then(|| manifest.saved().unwrap_or_default().next());
+    let due_folder = exports.due_folder(next.or(manifest.saved()), wall_ms);
+    let needs_better_cut =
+        is_unsaved || (can_save && is_on_workers && !job.is_export_boundary(job.history.base));
     let is_exportable = || inventory.can_restore(manifest) && job.export_contents().is_ok();
     let (folder, request) = match (&exports.request, due_folder) {
         // Requests may follow each other with no gap, so the two kinds take turns.
