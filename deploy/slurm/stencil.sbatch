@@ -33,6 +33,8 @@ export STENCIL=${STENCIL:-stencil}
 # The members of a job array share a name in Slurm, but each is a run of its own.
 member=${SLURM_ARRAY_TASK_ID:+_$SLURM_ARRAY_TASK_ID}
 export STENCIL_JOB=$SLURM_JOB_NAME$member
+# The last member's plain id stands for the whole array.
+slurm_id=${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}$member
 export STENCIL_CLUSTER=$PWD/stencil-${STENCIL_RECOVER:-$SLURM_JOB_ID}
 finished_mark=$PWD/stencil-$SLURM_JOB_ID.finished
 at_home=${HOME:-$PWD}/${STENCIL_CLUSTER##*/}
@@ -192,7 +194,7 @@ names() { sed -nE 's/.*"name":"(([^"\\]|\\.)*)".*/\1/p' | sort -u; }
 unescaped() { sed 's/\\\(.\)/\1/g' <<<"$1"; }
 unfinished() { grep -vE '"state":"(finished|cancelled)"' || true; }
 is_allocated() { [[ " ${hosts[*]} " == *" $1 "* ]]; }
-is_preempted() { [[ $(squeue --noheader --jobs="$SLURM_JOB_ID" --Format=State,PreemptTime) =~ ^RUNNING\ +[0-9] ]]; }
+is_preempted() { [[ $(squeue --noheader --jobs="$slurm_id" --Format=State,PreemptTime) =~ ^RUNNING\ +[0-9] ]]; }
 is_stranded() { [[ $("$STENCIL" jobs --json 2>/dev/null) =~ $STRANDED ]]; }
 
 # Ends a recovery for the given reason. A requeued batch job then begins again, from the newest export.
@@ -347,7 +349,7 @@ watch_stores() {
 # Slurm tells only the steps that a preemption's grace has begun, so this one passes that on.
 watch_for_preemption() {
     until is_preempted; do
-        on_node "$SLURMD_NODENAME" bash -c "trap 'exit 0' TERM USR2; $(declare -f is_preempted)
+        on_node "$SLURMD_NODENAME" bash -c "trap 'exit 0' TERM USR2; slurm_id=$slurm_id; $(declare -f is_preempted)
             is_preempted || { sleep infinity & wait; }" || sleep 1
     done
     kill -USR1 $$
@@ -447,7 +449,7 @@ in_background() {
 
 stop_processes() {
     kill -KILL "${watchers[@]}" ${driver:+"$driver"} 2>/dev/null || true
-    [[ -n $is_terminated ]] || scancel --signal=USR2 "$SLURM_JOB_ID" || true
+    [[ -n $is_terminated ]] || scancel --signal=USR2 "$slurm_id" || true
     # A step that is only just starting misses that, and Slurm refuses it while it ends the batch job.
     # shellcheck disable=SC2046  # They are several process ids.
     while kill -USR2 $(jobs -pr); do
@@ -462,8 +464,8 @@ clean_up() {
     kill -KILL "${watchers[@]}" 2>/dev/null
     watchers=()
     if [[ -n $may_remove ]] && { [[ -z $may_hold_work ]] || { [[ -z $is_terminated ]] && export_work; }; }; then
-        # A driver that still runs was cut short by Slurm, which may go on to requeue this batch job.
-        [[ -z $driver || -z $has_finished || -n $is_exported ]] ||
+        # Slurm may go on to requeue a batch job that it has warned, or whose driver it has cut short.
+        [[ -z $driver$is_warned || -z $has_finished || -n $is_exported ]] ||
             (set -o noclobber; : >"$finished_mark")
         echo -n "${is_exported:+exported}" >"$STENCIL_CLUSTER/disposable"
     elif [[ -n $may_hold_work ]]; then
@@ -516,7 +518,7 @@ earlier_nodes=$SLURM_JOB_NODELIST watchers=() without_log=()
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 if ! is_private "$STENCIL_CLUSTER" && is_private "$at_home"; then STENCIL_CLUSTER=$at_home; fi
 # The folder is there already in a recovery, and when Slurm has requeued this batch job under its old id.
-if grep -qsxF -e "$line" -e "$whole_line" "$notes/finished-before-${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}$member"; then
+if grep -qsxF -e "$line" -e "$whole_line" "$notes/finished-before-$slurm_id"; then
     echo "stencil: $STENCIL_JOB finished while this batch job was queued, so it is not run again" >&2
     exit 0
 elif is_own "$finished_mark"; then

@@ -563,8 +563,12 @@ EOF
     eventually has_logged "time limit is near"
     sleep 2
     touch go
-    expect_end 0
-    [[ -e result ]]
+    expect_code 0
+    rm result
+    # Slurm may still requeue a batch job that it has warned.
+    requeue
+    expect_end 1
+    [[ ! -e result ]]
 }
 
 test_one_or_two_nodes_export_at_the_time_limit() {
@@ -602,6 +606,25 @@ test_no_run_goes_on_from_the_export_of_another() {
     STENCIL_RESTART=$PWD/stencil.restart submit stencil 1 run model.py
     expect_end 0
     expect_log "stencil waits at iteration [1-9]" "the total is 320.0"
+}
+
+test_the_last_member_of_an_array_leaves_the_others_running() {
+    cat >member.py <<'EOF'
+import os, time, stencil
+
+with stencil.Job() as job:
+    job.graph(1)
+    open(job.name, "w").close()
+    while not os.path.exists("go" if job.name == "pair_1" else "pair_1"):
+        time.sleep(0.1)
+    print("the total is", int(job.launch(lambda: 7, reduce="sum")))
+EOF
+    SBATCH_ARRAY_INX=1-2 submit pair 1 run member.py
+    eventually grep -q "the total is 7" "slurm-${id}_2.out"
+    eventually test ! -e "stencil-$id"
+    touch go
+    expect_end 0
+    grep -q "the total is 7" "slurm-${id}_1.out"
 }
 
 test_an_allocation_that_was_queued_behind_the_last_does_not_repeat_it() {

@@ -10,4 +10,6 @@
 
 **What it first made worse.** An independent tester (a model) found that a mistyped line, which exported nothing, had the corrected one refused. A folder with no export now loses those notes.
 
-**Test.** `test_no_run_goes_on_from_the_export_of_another` in `deploy/slurm/test.sh`.
+That tester also found that the last member's clean-up signalled the whole array, whose id it shares. It now names itself in full.
+
+**Test.** `test_the_last_member_of_an_array_leaves_the_others_running` and `test_no_run_goes_on_from_the_export_of_another` in `deploy/slurm/test.sh`.

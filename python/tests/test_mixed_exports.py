@@ -27,7 +27,7 @@ def test_a_copy_that_lacks_any_one_file_of_the_newer_export_is_refused(exports) 
         shutil.copytree(newer, "latest", dirs_exist_ok=True)
         stencil.open_checkpoint("latest")
         shutil.copy(older / file, "latest" / file)
-        with pytest.raises(stencil.BadInput, match="files of two exports|it is too short"):
+        with pytest.raises(stencil.BadInput, match=r"files of two exports|it is too short"):
             stencil.open_checkpoint("latest")
 
 
