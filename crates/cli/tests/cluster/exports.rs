@@ -119,9 +119,14 @@ fn what_cannot_be_exported_or_resumed_is_a_clear_error() {
     assert_eq!(lab.count_events("sea", "committed"), 0);
     file.set_len(5).unwrap();
     fails(&mut lab.command(&resume(iteration + 5, shared.path())), 2, "is damaged");
+}
 
-    let small = cluster_of(2, 1);
-    let _driver = start_job(Lab(small.folder()), "");
-    let command = format!("export sea {}", shared.path().display());
-    fails(&mut Lab(small.folder()).command(&command), 1, "three machines");
+#[test]
+fn a_job_on_two_machines_is_exported_but_not_called_saved() {
+    let (shared, small) = (TempDir::new().unwrap(), cluster_of(2, 1));
+    let lab = Lab(small.folder());
+    let _driver = start_job(lab, "");
+    let (_, folder) = export(lab, shared.path(), "");
+    assert!(folder.join("stencil.json").exists());
+    assert_eq!(lab.count_events("sea", "checkpoint_saved"), 0);
 }
