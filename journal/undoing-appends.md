@@ -30,6 +30,9 @@ So it is cut in place if the script says that it holds the file, or another prog
 
 A lost task gets a private file for a log that it opens. If its kernel already serves the next attempt and keeps that file open, the worker starts again, since later lines would be lost.
 
+A log that was made and later removed has a copy, which brings its folder back until the log is cut. At first that folder then stayed, as seeds 11 and 19 of the generated programs showed.
+Now a folder that has to go sees to its contents first.
+
 ## What remains
 
 - A woken task can add to a file that was cut in place, if it had begun to do so before its pause.

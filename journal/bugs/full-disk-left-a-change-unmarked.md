@@ -10,4 +10,4 @@
 
 **Cost.** A script on a full disk may fail where it went on before.
 
-**Test.** `test_a_change_is_denied_if_its_mark_finds_no_room` in `python/root_tests/test_power_cuts_of_tasks.py`.
+**Test.** The tester's script can no longer set up, since its first run is now denied the update. The same trigger is in `test_a_change_is_denied_if_its_mark_finds_no_room` in `python/root_tests/test_power_cuts_of_tasks.py`.

@@ -15,7 +15,8 @@ import pytest
 from support import Cluster, children, finish, start, wait_for
 
 FIRST = int(os.environ.get("GENERATED_FIRST", 0))
-SEEDS = range(FIRST, FIRST + int(os.environ.get("HISTORIES_COUNT", 6)))
+ONCE_FAILED = 11, 13, 19
+SEEDS = sorted({*range(FIRST, FIRST + int(os.environ.get("HISTORIES_COUNT", 6))), *ONCE_FAILED})
 
 Fault = Callable[[int, int], bool]
 """Takes the fault's number and its worker's id. Says whether it has ended the driver."""

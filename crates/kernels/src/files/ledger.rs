@@ -1,7 +1,8 @@
 //! What one task has found at each path, and what it has done there.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::fs::File;
+use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use stencil_model::files::{FileChange, FileUse, Lineage, Prior, Undoing, Version};
 use stencil_model::{PartitionId, Task};
-use stencil_paths::{Access, Answer, Versions};
+use stencil_paths::{Access, Answer, HASHED_BYTES_MAX, Versions};
 
 use super::copy::is_writable;
 use super::fence::AttemptCheck;
@@ -312,7 +313,13 @@ impl Ledger {
         let reads = matches!(access, Access::List | Access::Read | Access::Run | Access::MoveAway);
         let is_vague = matches!(entry.original, Version::File { .. } | Version::Folder);
         if (reads || access == Access::Update) && is_vague && entry.effect < Effect::Updated {
-            entry.original = job.versions.of(path, access);
+            // What the task has added itself is no part of what it found.
+            let len = entry
+                .original
+                .file_len()
+                .filter(|&it| entry.has_appended && it <= HASHED_BYTES_MAX);
+            let start = len.and_then(|len| Versions::hash(File::open(path).ok()?.take(len)).ok());
+            entry.original = start.unwrap_or_else(|| job.versions.of(path, access));
         }
         if let Some(prior) = entry.prior.as_mut().filter(|_| entry.effect == Effect::None) {
             let is_blind = matches!(access, Access::Replace | Access::MakeFolder);

@@ -121,8 +121,12 @@ impl<'a> Rollback<'a> {
     }
 
     fn restore<'b>(&'b self, path: &'b Path, done: &mut BTreeSet<&'b Path>) -> io::Result<()> {
-        let Some(notes) = self.paths.get(path).filter(|_| done.insert(path)) else { return Ok(()) };
+        let Some(notes) = self.paths.get(path) else { return Ok(()) };
+        // A folder that has to go sees to its contents first.
         path.parent().iter().try_for_each(|folder| self.restore(folder, done))?;
+        if !done.insert(path) {
+            return Ok(());
+        }
         // Its folder was a link at the checkpoint, so the path now leads to some other file.
         if resolve(path) != path {
             return Ok(());
@@ -135,7 +139,9 @@ impl<'a> Rollback<'a> {
             }
         }
         let original = notes.copies.first().map(|it| &it.trailer.original);
-        if is_folder(path) && original.is_some_and(|it| !matches!(it, Original::Folder { .. })) {
+        // A folder that is gone comes back with a log's copy, until that log has been cut.
+        let may_be_folder = is_folder(path) || inode.is_none();
+        if may_be_folder && original.is_some_and(|it| !matches!(it, Original::Folder { .. })) {
             let later = self.paths.range(path.to_owned()..).map(|it| it.0);
             later
                 .take_while(|it| it.starts_with(path))
