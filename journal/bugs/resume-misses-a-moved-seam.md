@@ -6,7 +6,7 @@
 
 **Cause.** An axis's label had its own rule for longitudes, and ignored text and auxiliary coordinates.
 
-**Fix.** The label has a clause for each coordinate along the axis: its direction and seam, its names, and digests that show the same items in another order. The first clause is as before, so earlier exports compare as they did.
+**Fix.** The label has a clause for each coordinate along the axis: its direction and seam, its names, and digests that show the same items in another order. The first clause is as before, so earlier exports compare as they did. Labels that a field gets only after the load, as from a file that the loop reads, are compared then.
 
 **Cost.** Earlier exports lack the new clauses.
 

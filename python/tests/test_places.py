@@ -179,6 +179,14 @@ def test_an_output_keeps_attributes_and_coordinates_usable(job: stencil.Job) -> 
         np.testing.assert_array_equal(file["depth_coordinate"], DEPTH)
 
 
+def test_like_outputs_leave_their_assumptions_once(job: stencil.Job) -> None:
+    field, counts = job.grid(*SQUARE).field("v"), set()
+    for month in range(3):
+        job.output(f"{month}.zarr", field, dims=("lat", "lon"), coords={"lat": LAT, "lon": LON})
+        counts.add(len(field.grid._axes.assumed))
+    assert len(counts) == 1
+
+
 TRACERS = regular().expand_dims(tracer=["salt", "temp"], axis=-1)
 MOM = "yh", "xh"
 
@@ -200,7 +208,7 @@ def test_a_resume_is_refused_if_an_index_means_another_place(
     changed: xr.DataArray,
     mended: xr.DataArray,
 ) -> None:
-    def begin(data: xr.DataArray) -> stencil.Job:
+    def begin(data: xr.DataArray | np.ndarray) -> stencil.Job:
         job = stencil.Job("places", cluster=cluster.folder, workers=1)
         job.grid(*SQUARE).field("v", data)
         job.end_iteration()
@@ -214,3 +222,9 @@ def test_a_resume_is_refused_if_an_index_means_another_place(
     with pytest.raises(BadInput, match="keep the exported order"):
         begin(changed).finish()
     begin(mended).finish()
+    # The grid may also learn its coordinates only once the export is loaded.
+    cluster.run("resume", tmp_path, "--name", "places")
+    refusal = pytest.raises(BadInput, match="keep the exported order")
+    with refusal, begin(first.values) as job:
+        job.wait()
+        job._fields["v"].upload(changed)

@@ -67,6 +67,10 @@ class Assumption(NamedTuple):
     is_guide: bool = True
     """Whether arrays are put in its order. Names that were only made up are no reason for that."""
 
+    def repeats(self, other: Assumption) -> bool:
+        """Whether it says nothing new, as those of outputs that a loop declares do."""
+        return self[2:] == other[2:] and self.labels.equals(other.labels)
+
 
 @dataclass(eq=False)
 class Axes(KnownAxes):
@@ -149,6 +153,8 @@ class Axes(KnownAxes):
 
     def assume(self, assumption: Assumption) -> None:
         """Fails if its labels would transpose or flip the data, and otherwise remembers them."""
+        if any(map(assumption.repeats, self.assumed)):
+            return
         if why := self._with_assumed()._objection(assumption):
             raise BadInput(why)
         self.assumed.append(assumption)
@@ -159,7 +165,8 @@ class Axes(KnownAxes):
         laid = labels.rearranged(alignment.order, alignment.picks)
         if why := self._objection(assumption := Assumption(laid, what, (), True, is_centred)):
             raise BadInput(why)
-        self.assumed.append(assumption)
+        if not any(map(assumption.repeats, self.assumed)):
+            self.assumed.append(assumption)
         return alignment
 
     def join(self, other: Axes, levels: Collection[str]) -> None:

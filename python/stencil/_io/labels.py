@@ -32,6 +32,9 @@ class Coordinate(NamedTuple):
         """One whose items are in memory."""
         return Coordinate(name, tuple(dims), values.shape, attrs, partial(_outer_items, values))
 
+    def whole(self) -> Array:
+        return self.read([*map(np.arange, self.shape)])
+
     def at(self, fixed: Mapping[str, int]) -> Coordinate:
         """What is left of it when one index is taken along each of some axes."""
         kept = [axis for axis, dim in enumerate(self.dims) if dim not in fixed]
@@ -75,16 +78,26 @@ class Labels(NamedTuple):
         """Those of an array with these axes, and with the coordinates that lie along them."""
         fitting = [it for it in every if it.dims and {*it.dims} <= {*dims}]
         own = {it.name: it for it in fitting if it.dims == (it.name,)}
-        coords = {name: it.read([np.arange(*it.shape)]) for name, it in own.items()}
+        coords = {name: it.whole() for name, it in own.items()}
         attrs = {name: it.attrs for name, it in own.items()}
         return Labels(tuple(dims), coords, attrs, [it for it in fitting if it.name not in own])
+
+    def equals(self, other: Labels) -> bool:
+        """Whether the two have the same axes, and the same items in the same coordinates."""
+        ours, theirs = self.every, other.every
+        if (self.dims, [it[:3] for it in ours]) != (other.dims, [it[:3] for it in theirs]):
+            return False
+        pairs = ((one.whole(), two.whole()) for one, two in zip(ours, theirs, strict=True))
+        return all(
+            a.dtype == b.dtype and np.array_equal(a, b, a.dtype.kind == "f") for a, b in pairs
+        )
 
     def rearranged(self, order: Sequence[int], picks: Sequence[Array | None]) -> Labels:
         """Those of the array once its axes are in this `order`, and each has its `picks` taken."""
         taken = {self.dims[axis]: pick for axis, pick in zip(order, picks, strict=True)}
 
         def moved(it: Coordinate) -> Coordinate:
-            values = it.read([*map(np.arange, it.shape)])
+            values = it.whole()
             for axis, dim in enumerate(it.dims):
                 values = values if (pick := taken[dim]) is None else values.take(pick, axis)
             return Coordinate.holding(it.name, it.dims, values, it.attrs)

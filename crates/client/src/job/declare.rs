@@ -113,6 +113,7 @@ impl Job {
         if schema.labels.get(&name) == Some(&labels) {
             return Ok(());
         }
+        self.import.iter().try_for_each(|import| import.check_late_labels(&name, &labels))?;
         self.declare(Declaration::Labels(name, labels))
     }
 

@@ -132,6 +132,16 @@ impl Import {
         self.fields().find(|field| field.name == name)
     }
 
+    /// Refuses labels that a loaded field gets only afterwards, as from a file that the loop reads.
+    pub fn check_late_labels(&self, name: &str, labels: &[AxisLabel]) -> Result<(), Misuse> {
+        let Some(theirs) = self.exported(name).filter(|it| self.is_loaded && it.is_stored) else {
+            return Ok(());
+        };
+        let (dims, orders) = labels.iter().map(|it| (it.name.clone(), it.order.clone())).unzip();
+        let ours = FieldDescription { dims, orders, ..theirs.clone() };
+        check_labels(&ours, theirs).map_err(|why| self.refusal(why))
+    }
+
     fn refusal(&self, why: String) -> Misuse {
         Misuse::CannotResume { folder: self.origin.folder.clone(), why }
     }
