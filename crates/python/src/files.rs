@@ -136,6 +136,10 @@ impl Uses {
         self.jobs.iter().filter_map(Weak::upgrade)
     }
 
+    fn take_unmarked(&self) -> Option<String> {
+        self.watches().filter_map(|it| it.take_unmarked()).last()
+    }
+
     fn has_made(&self, path: &str) -> bool {
         self.changes.iter().rev().any(|(it, change)| change.is_made && it == path)
     }
@@ -204,7 +208,7 @@ impl Uses {
             Access::List => FileAccess::Look,
             Access::MoveAway | Access::Remove => FileAccess::Remove,
             _ if call.path.is_dir() && !call.path.is_symlink() => return Answer::Proceed,
-            Access::Look => FileAccess::Look,
+            Access::Look | Access::Adjust => FileAccess::Look,
             Access::Read | Access::Run => FileAccess::Read,
             Access::Update => FileAccess::Update,
             Access::Append | Access::MakeFolder => FileAccess::Add,
@@ -225,7 +229,9 @@ impl Uses {
                 self.fences.iter().for_each(|it| it.before_rewrite(&call.path));
             }
             self.note(path, access);
-            return Answer::Proceed;
+            let Some(why) = self.take_unmarked() else { return Answer::Proceed };
+            self.denied = Some(why);
+            return Answer::Deny(libc::ENOSPC);
         };
         self.deny(why)
     }
@@ -480,7 +486,10 @@ impl Files {
 
     /// Notes a use that is about to be made, and that the library will not show.
     fn note(&self, path: &str, access: &str) -> PyResult<()> {
-        self::access(access).map(|access| self.shared.lock().note(path, access))
+        let mut uses = self.shared.lock();
+        uses.note(path, self::access(access)?);
+        let full = |why| pyo3::exceptions::PyOSError::new_err((libc::ENOSPC, why));
+        uses.take_unmarked().map_or(Ok(()), |why| Err(full(why)))
     }
 
     /// Tells the open jobs that the script has code which only the library could have observed.

@@ -35,16 +35,17 @@ fn create_folder(path: &Path) -> io::Result<()> {
 
 /// A file is lost with any folder above it whose own name is not durable.
 pub(crate) fn sync_parents(path: &Path) -> io::Result<()> {
-    for parent in path.ancestors().skip(1) {
-        // One that we may not open or sync is not one that we have just changed.
-        match File::open(parent).and_then(|parent| parent.sync_all()) {
-            Err(error) if error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()) => {
-                return Err(error);
-            }
-            _ => {}
-        }
-    }
-    Ok(())
+    let sync = |parent| File::open(parent).and_then(|parent| parent.sync_all());
+    path.ancestors().skip(1).try_for_each(|parent| unless_untouched(sync(parent)))
+}
+
+/// A folder that we may not open or sync is not one that we have just changed.
+fn unless_untouched(synced: io::Result<()>) -> io::Result<()> {
+    use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
+    synced.or_else(|error| match error.kind() {
+        PermissionDenied | ReadOnlyFilesystem | InvalidInput | Unsupported => Ok(()),
+        _ => Err(error),
+    })
 }
 
 /// What all machines call the file system on this device, if it is a shared one.
@@ -144,6 +145,15 @@ impl Disk for Folder {
 
 #[cfg(test)]
 mod tests {
+    use rustix::io::Errno;
+
+    #[test]
+    fn a_full_disk_fails_the_sync_of_a_parent_and_a_closed_folder_does_not() {
+        let passes = |error: Errno| super::unless_untouched(Err(error.into())).is_ok();
+        assert_eq!([Errno::NOSPC, Errno::DQUOT, Errno::STALE, Errno::IO].map(passes), [false; 4]);
+        assert_eq!([Errno::ACCESS, Errno::ROFS, Errno::INVAL].map(passes), [true; 3]);
+    }
+
     #[test]
     fn a_shared_file_system_is_known_by_its_server() {
         let mounts = "29 1 8:1 / / rw - ext4 /dev/sda1 rw\n\
