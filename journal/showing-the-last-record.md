@@ -17,6 +17,7 @@ A driver that only repeats the launch trusts its immediate predecessor's, and ot
 
 **A driver that is killed first** leaves committed records in the workspace. The label of the staging field tells exports where the store is, so a resume that does not declare it
 can stand in for that driver. It reads the store's metadata back, and takes the staged record only if the writers' notes have the checksums of the export's bytes.
+The first version refused the resume if that driver had died with a record half moved, which one of its own tests showed under load.
 It must not evict the driver of a job that still runs, from which someone has branched a trial. Each driver therefore locks a file in its drafts. Where machines do not see
 each other's locks, such a resume may evict a driver that lags behind its own export. That job fails, and can be retried.
 

@@ -199,11 +199,11 @@ class Output:
 
     def _stage(self, time: Value | float, checksum: Any) -> None:
         """Makes a record's two launches. The first alone would spoil the next record."""
-        self._is_torn, self._has_sample = True, False
         if self._is_mean:
             self._launch(records.send_mean, write(self._parts), *map(write, self._sums))
         else:
             self._launch(records.send_output, write(self._parts), *self._fields)
+        self._is_torn, self._has_sample = True, False
         inbox, staged = halo(self._parts), write(self._staged)
         # A script that repeats an export's record must make its launches, even for a new store.
         self._has_left_out = self._is_left_out

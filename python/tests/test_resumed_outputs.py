@@ -79,6 +79,20 @@ def test_a_resume_into_new_outputs_completes_those_of_a_killed_driver(runs: Runs
     runs.check("b.zarr", range(30, 61, 10))
 
 
+def test_so_it_does_if_that_driver_was_just_showing_a_record(runs: Runs) -> None:
+    runs.export(BOTH, 15, is_mute=True)
+    (place := runs.folder / "a.zarr/temp/c/0/0/0").parent.mkdir(parents=True)
+    next(runs.folder.glob("a.zarr/time/.job-*/record-0-temp*")).rename(place)
+    runs(["b.zarr"])
+    # A NetCDF file's count of records is raised only after the manifest's.
+    with open(runs.folder / "mean.nc", "r+b") as file:
+        file.seek(4)
+        file.write(bytes(8))
+    runs(["c.zarr"])
+    for path in BOTH:
+        runs.check(path, range(10, 11))
+
+
 def test_a_record_that_only_the_export_holds_is_not_dropped(runs: Runs) -> None:
     runs.export(["a.zarr"], 25, is_mute=True)
     next(runs.folder.glob("a.zarr/time/.job-*/record-1-temp*")).unlink()
@@ -202,7 +216,7 @@ def test_a_backup_that_is_not_whole_is_refused_and_left_as_it_is(runs: Runs) -> 
     assert "an older copy" in runs(["mean.nc"], 2)
     runs.check("mean.nc", range(10, 61, 10))
     shutil.rmtree(runs.folder / "a.zarr/salt/c/1")
-    assert "lacks a file of record 1" in runs(["a.zarr"], 2)
+    assert "record 1 in full" in runs(["a.zarr"], 2)
 
 
 def test_a_script_with_no_state_may_add_an_output(runs: Runs) -> None:

@@ -98,6 +98,15 @@ class Index:
         if shown and not self._pattern.parts:
             self._require(_File(0, {}), shown)
 
+    def is_behind(self, shown: int) -> bool:
+        """Whether the last of so many records is in its file, but readers cannot see it yet."""
+        file = self._holder(shown - 1)
+        if not shown or self._offset(file, shown) is None:
+            return False
+        with open(self._path(file), "rb") as opened:
+            count = int.from_bytes(opened.read(COUNT.stop)[COUNT])
+        return file.first + count < shown or self._hidden(file).exists()
+
     def surplus(self, shown: int) -> tuple[Path, int] | None:
         """A file that shows more than so many records, and the iteration of the first such one."""
         file = self._holder(shown)

@@ -47,6 +47,12 @@ class NetcdfStore(Store):
     def _template(self) -> Template:
         return Template.of(self._contents, self.manifest.id)
 
+    def is_behind(self) -> bool:
+        """Whether a driver has stopped between changing the manifest and the files."""
+        with self._explained():
+            index = Index(self._pattern, self._template, self.workspace)
+            return index.is_behind(self.manifest.shown)
+
     def _inspect(self) -> bytes | None:
         root = super()._inspect()
         index, shown = Index(self._pattern, self._template, self.workspace), self.manifest.shown

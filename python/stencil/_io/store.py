@@ -159,6 +159,9 @@ class Store:
             while not staged and (it := self._find(count, author)) and it.iteration < iteration:
                 count += 1
             self._publish(count)
+            # The driver may have died while it was showing a record.
+            self._move_back(self.manifest.shown, author)
+            self._show(self.manifest)
             workspace = self._root / self.workspace
             every = (it for each in self.manifest.jobs.values() for it in each.tenures)
             noted = [it for it in every if staged and staged.are_noted(workspace, it)]
@@ -200,8 +203,9 @@ class Store:
             for record in range(min(records, self.manifest.shown)):
                 if not self._is_whole(record):
                     raise BadInput(
-                        f"{self._root} lacks a file of record {record}, so it may be a copy that "
-                        "was made while the job wrote; put back a whole one, or name a new folder"
+                        f"{self._root} no longer has the exported job's record {record} in full, "
+                        "as if it had been copied while that job wrote; put back a whole copy, or "
+                        "name a new folder"
                     )
 
     def _is_whole(self, record: int) -> bool:
