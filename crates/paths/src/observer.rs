@@ -155,7 +155,9 @@ fn decide(call: &RawCall<'_>, given: &Path, pid: u32, handler: &mut dyn Handler)
         handler.on_notice(Notice::Lost(path), pid);
     }
     let is_unwatched = |it: &Path| access != Access::Run && is_exempt(it, working_directory);
-    let hears_exempt = handler.hears_exempt(access);
+    // In a check, a read must follow a change to its private copy.
+    let hears_exempt =
+        handler.hears_exempt(if shadow::is_in_check() { Access::Update } else { access });
     let is_ignored = |it: &Path| is_unwatched(it) && !(hears_exempt && may_hold_data(it));
     // A cache in the home folder stays exempt if it is a link to another disk.
     let is_plain = !given.components().any(|it| it == Component::ParentDir);

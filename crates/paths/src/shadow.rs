@@ -17,6 +17,10 @@ use crate::wire::{Access, Answer, Call};
 static FOLDER: LazyLock<Option<PathBuf>> =
     LazyLock::new(|| std::env::var_os("STENCIL_CHECK_FOLDER").map(PathBuf::from));
 
+pub(crate) fn is_in_check() -> bool {
+    FOLDER.is_some()
+}
+
 /// Has `handler` answer a call, which in a check may be about a private copy instead.
 pub(crate) fn answer(call: &Call, handler: impl FnOnce(&Call) -> Answer) -> Answer {
     match FOLDER.as_ref().map_or(Ok(None), |folder| private(folder, call.access, &call.path)) {

@@ -358,6 +358,12 @@ impl Job {
         self.end_lasting_uses().map(|()| self.note(FileNote::Restorable(path)))
     }
 
+    /// Whether a task is known to have depended on a file.
+    pub fn has_readers(&mut self) -> bool {
+        self.learn_of_files();
+        self.files.readers > StatementId::default() || self.files.in_block.reads
+    }
+
     /// The paths that earlier drivers' tasks have used, and those that hold the job's results.
     pub fn known_paths(&mut self) -> Vec<String> {
         self.learn_of_files();
@@ -369,12 +375,6 @@ impl Job {
     pub fn is_read_by_tasks(&mut self, path: &str) -> bool {
         self.learn_of_files();
         self.files.known.path(path).is_read
-    }
-
-    /// Whether a task is known to have depended on a file.
-    pub fn has_readers(&mut self) -> bool {
-        self.learn_of_files();
-        self.files.readers > StatementId::default() || self.files.in_block.reads
     }
 
     /// Whether a task is known to have changed what is at this absolute path.
