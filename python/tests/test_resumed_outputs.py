@@ -236,3 +236,11 @@ def test_it_may_drop_one(runs: Runs) -> None:
     runs.export(BOTH, 25, is_declared=False)
     runs(["a.zarr"], is_declared=False)
     runs.check("a.zarr", range(10, 61, 10))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="importing netCDF4 sets the variable")
+def test_a_rerun_may_inherit_hdf5s_plugin_path(runs: Runs, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.delenv("HDF5_PLUGIN_PATH", raising=False)
+    runs(["a.nc"], 9, stop=25, is_declared=False)
+    monkeypatch.setenv("HDF5_PLUGIN_PATH", str(runs.folder))
+    runs(["a.nc"], is_declared=False)
