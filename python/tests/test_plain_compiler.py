@@ -165,3 +165,25 @@ def test_cpp_has_the_fixed_results_for_zeros_and_nans(
     with stencil.Job(reference=True) as job:
         job.graph(1)
         assert job.launch(library.kernel, reduce="sum") == 9
+
+
+OWN = "inline double fmax(double a, double b) { return a > b ? a : b; }\n"
+MATH = "#include <math.h>\n"
+
+
+@pytest.mark.parametrize(
+    ("suffix", "beginning", "flags"),
+    [
+        ("cpp", MATH, ["-fno-builtin"]),
+        ("cpp", MATH + OWN, []),
+        ("c", f"static {OWN}{MATH}", []),
+        ("c", MATH + '__attribute__((target("no-fma")))', ["-mfma"]),
+        ("c", MATH, ["-std=c99", "-pedantic", "-Wall", "-Wextra", "-Werror"]),
+    ],
+)
+def test_unusual_sources_still_build(
+    tmp_path: Path, suffix: str, beginning: str, flags: list[str]
+) -> None:
+    use = "double f(double a, double b) { return copysign(fmax(a, b), b) + signbit(a); }\n"
+    (source := tmp_path / f"k.{suffix}").write_text(beginning + use)
+    assert stencil.build(source, flags=flags)._code

@@ -46,8 +46,12 @@ _MARKS_THREAD_NUMBERS = "-Wl,--defsym=stencil_marks_thread_numbers=0"
 _GCC = re.compile(r"/(cc1|cc1plus|f951)\b")
 _LOOSE = re.compile(r"-Ofast|-f(fast|unsafe|associative)-math|-fno-signed-zeros|-contract=fast")
 _EXACT_HEADERS = ["-isystem", str(INCLUDE_FOLDER / "exact")]
-# GCC inlines nothing into a function that names a processor of its own.
-_OWN_PROCESSOR = re.compile(r'target(__)?[\s(]*"[^)\n]*\barch=')
+# GCC inlines nothing into a function that names a processor of its own, or fewer instructions.
+_OWN_PROCESSOR = re.compile(r'target(__)?[\s(]*"[^)\n]*\b(arch=|no-)')
+_OWN_DEFINITION = re.compile(
+    r"\b((?:copysign|fmin|fmax)f?)\s*\("
+    r"(?:\s*(?:const )?(?:double|float) +(?!__)\w+\s*[,)]){2}[\w\s()]*\{"
+)
 _COMPILERS = {"CC": "cc", "CXX": "c++", "FC": "gfortran"}
 _LANGUAGES = {".c": "CC", ".cc": "CXX", ".cpp": "CXX", ".f": "FC", ".f90": "FC"}
 _NOT_CACHED = re.compile(
@@ -151,10 +155,10 @@ def _compile(path: Path, own_folder: Path, flags: Sequence[str], readings: Readi
     given = [source]
     if is_exact and language == "FC":
         given = _reproducible_fortran(plan, source, options, folder)
-    elif is_exact and _OWN_PROCESSOR.search(
-        _run(language, [*options, "-E", source], folder).stdout
-    ):
-        options.append("-DSTENCIL_CANNOT_INLINE")
+    elif is_exact:
+        text = _run(language, [*options, "-E", source], folder).stdout
+        options += ["-DSTENCIL_CANNOT_INLINE"] if _OWN_PROCESSOR.search(text) else []
+        options += [f"-DSTENCIL_OWN_{name}" for name in _OWN_DEFINITION.findall(text)]
     _run(language, [*options, "-c", *given, "-o", f"{source}.o"], folder)
     with suppress(OSError):
         if cached and not readings.edited():
