@@ -6,6 +6,7 @@ That it may be called later is left to the caller to consider.
 
 import ast
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 from stencil._lints.syntax import FUNCTIONS, walk_scope
@@ -80,11 +81,14 @@ class Liveness:
         while True:
             inside = self._block(node.body, at_top, _Exits(live, at_top, exits.on_error))
             if isinstance(node, ast.While):
-                found = _through([node.test], inside | at_end)
+                is_endless = isinstance(node.test, ast.Constant) and node.test.value
+                before = found = _through([node.test], inside if is_endless else inside | at_end)
             else:
-                found = _through([node.target], inside) | at_end
+                entered = _through([node.target], inside)
+                found = entered | at_end
+                before = _through([node.iter], entered if _has_items(node.iter) else found)
             if found == at_top:
-                return found if isinstance(node, ast.While) else _through([node.iter], found)
+                return before
             at_top = found
 
     def _try(self, node: ast.Try | ast.TryStar, live: Names, exits: _Exits) -> Names:
@@ -100,6 +104,17 @@ class Liveness:
         )
         guarded = exits._replace(on_error=exits.on_error.union(*handlers))
         return self._block(node.body, self._block(node.orelse, live, exits), guarded)
+
+
+def _has_items(node: ast.expr) -> bool:
+    """Whether the source alone shows that a loop over `node` runs at least once."""
+    match node:
+        case ast.Tuple(elts=items) | ast.List(elts=items):
+            return any(not isinstance(it, ast.Starred) for it in items)
+        case ast.Call(func=ast.Name(id="range"), args=bounds):
+            with suppress(ValueError, TypeError):
+                return bool(range(*map(ast.literal_eval, bounds)))
+    return False
 
 
 def reads(node: ast.AST) -> Names:

@@ -1,0 +1,8 @@
+# A block was refused if an inner loop assigned its temporary
+
+- **Found by:** an independent tester (a model).
+- **How it showed:** A solver with a red and a black sweep in each round was refused.
+- **Cause:** The analysis of live variables allowed that any loop runs no times.
+- **Fix:** A loop over a literal tuple, list or range with items, and `while True`, run at least once. A count that is in a variable is still refused.
+- **Cost:** None.
+- **Test:** `python/tests/test_inner_loops.py`.
