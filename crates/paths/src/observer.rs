@@ -23,6 +23,11 @@ const LINKS_MAX: usize = 40;
 
 /// Decides on calls. Its own calls are not observed. The caller waits, and may hold any lock.
 pub trait Handler: Send + 'static {
+    /// Runs on the observer's thread before anything is observed. It must touch each thread-local
+    /// with a destructor that the handler needs: the first use of one takes the dynamic linker's
+    /// lock, which a library's constructor holds while it waits for an answer.
+    fn on_start(&mut self) {}
+
     /// Answers a call whose path is not [exempt](is_exempt). No program is exempt.
     fn on_call(&mut self, call: &Call) -> Answer;
 
@@ -73,9 +78,14 @@ impl Observer {
         net::bind(&listener, &net::SocketAddrUnix::new_abstract_name(address.as_bytes())?)?;
         net::listen(&listener, i32::MAX)?;
         let served = listener.clone();
-        std::thread::Builder::new()
-            .name("paths".into())
-            .spawn(move || serve(&served, &mut handler))?;
+        let (starting, started) = std::sync::mpsc::channel::<()>();
+        std::thread::Builder::new().name("paths".into()).spawn(move || {
+            handler.on_start();
+            drop(starting);
+            serve(&served, &mut handler);
+        })?;
+        // A thread's own start takes the dynamic linker's lock too.
+        _ = started.recv();
         Ok(Self { address: CString::new(address)?, listener, functions, pid: std::process::id() })
     }
 

@@ -19,6 +19,14 @@ use super::stores;
 struct Shared(Arc<Mutex<Monitor>>);
 
 impl Handler for Shared {
+    fn on_start(&mut self) {
+        // Waiting for a lock and waiting for a channel each use a thread-local.
+        let moment = std::time::Duration::from_micros(1);
+        parking_lot::Condvar::new().wait_for(&mut Mutex::new(()).lock(), moment);
+        let (_sender, receiver) = std::sync::mpsc::sync_channel::<()>(0);
+        _ = receiver.recv_timeout(moment);
+    }
+
     fn on_call(&mut self, call: &Call) -> Answer {
         self.0.lock().on_call(call)
     }

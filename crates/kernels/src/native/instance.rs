@@ -27,7 +27,7 @@ use super::context::Environment;
 use super::elf::Elf;
 use super::openmp::{self, Threads};
 use super::printing;
-use super::redirect::{self, OwnVariables};
+use super::redirect::{self, OwnVariables, SetupGenerators};
 use super::statics::{self, Statics};
 use super::stops;
 use crate::Signature;
@@ -189,13 +189,21 @@ struct ProcessState {
     modes: StartingModes,
     variables: OwnVariables,
     allocations: Allocations,
+    generators: SetupGenerators,
 }
 
 impl ProcessState {
     fn new(voice: Voice) -> Self {
         static OWNERS: AtomicU64 = AtomicU64::new(1);
-        let (modes, variables, allocations) = Default::default();
-        Self { owner: OWNERS.fetch_add(1, Relaxed), voice, modes, variables, allocations }
+        let (modes, variables, allocations, generators) = Default::default();
+        Self {
+            owner: OWNERS.fetch_add(1, Relaxed),
+            voice,
+            modes,
+            variables,
+            allocations,
+            generators,
+        }
     }
 
     /// Also returns whether `action` drew from a generator that it had not seeded.
@@ -205,12 +213,20 @@ impl ProcessState {
         self.modes.isolated(|| redirect::with(environment, &mut self.variables, action))
     }
 
-    /// Like [`Self::run`], but later code starts in the floating-point modes that `action` leaves.
-    fn set_up<T>(&mut self, environment: Environment, action: impl FnOnce() -> T) -> (T, bool) {
-        let ((result, modes), drew_unseeded) =
-            self.run(environment, || (action(), StartingModes::of_this_thread()));
+    /// Runs code that every instance runs once, and in the same order.
+    fn prepare<T>(&mut self, environment: Environment, action: impl FnOnce() -> T) -> T {
+        let mut generators = std::mem::take(&mut self.generators);
+        let (result, _) = self.run(environment, || generators.during(action));
+        self.generators = generators;
+        result
+    }
+
+    /// Like [`Self::prepare`], but later code starts in the floating-point modes that `action` leaves.
+    fn set_up<T>(&mut self, environment: Environment, action: impl FnOnce() -> T) -> T {
+        let (result, modes) =
+            self.prepare(environment, || (action(), StartingModes::of_this_thread()));
         self.modes = modes;
-        (result, drew_unseeded)
+        result
     }
 }
 
@@ -269,7 +285,13 @@ impl Instance {
         let mut process = ProcessState::new(voice);
         // SAFETY: running the user's code, constructors included, is the purpose.
         let open = || unsafe { Library::open(Some(path(&files[0])), RTLD_NOW | RTLD_LOCAL) };
-        let library = process.run(environment, open).0.map_err(|error| cannot_load(&error))?;
+        let mut library = None;
+        // Constructors find their files as the first copy's did, under another key than `stencil_init`.
+        let set_up = files::thread::set_up(!image.hash, Occasion::Copy, || {
+            library = Some(process.prepare(environment, open));
+            Ok(true)
+        });
+        let library = library.expect("the call was made").map_err(|error| cannot_load(&error))?;
         image.keep_openmp_loaded();
         if !image.uses_loaded_files && (image.opens_files() || !image.compared.is_empty()) {
             stencil_paths::attach().map_err(|error| cannot_load(&error))?;
@@ -298,13 +320,14 @@ impl Instance {
             image_hash: image.hash,
             process,
         };
+        set_up?;
         instance.check_version()?;
         if let Some(init) = instance.own_symbol("stencil_init") {
             // SAFETY: `stencil.h` gives it this type.
             let init = unsafe { std::mem::transmute::<usize, unsafe extern "C" fn()>(init) };
             // SAFETY: it is the user's code.
             let call = || flushed(instance.threads.hold(|| unsafe { stops::catch(|| init()) }));
-            let set_up = || instance.process.set_up(environment, call).0.map(|()| true);
+            let set_up = || instance.process.set_up(environment, call).map(|()| true);
             files::thread::set_up(image.hash, Occasion::Copy, set_up)
                 .map_err(|why| format!("its library's `stencil_init` failed: {why}"))?;
         }
@@ -378,7 +401,7 @@ impl Instance {
     ) -> Result<(), KernelError> {
         let entry = self.entry(function);
         let call = || flushed(self.threads.hold(|| calls::call(entry, signature, task)));
-        self.process.set_up(environment, call).0
+        self.process.set_up(environment, call)
     }
 
     /// The key under which the job keeps the files of the last of the set-up calls with these hashes.

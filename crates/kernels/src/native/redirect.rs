@@ -56,6 +56,25 @@ pub fn with<T>(
     (result, DREW_UNSEEDED.get())
 }
 
+/// The generators that an instance's constructors, `stencil_init` and set-up calls share. Every
+/// instance runs those in the same order, so each may go on from the last, as in a plain program.
+#[derive(Default)]
+pub struct SetupGenerators {
+    random: Option<Box<Generator>>,
+    rand48: Option<[u16; 3]>,
+}
+
+impl SetupGenerators {
+    /// Has `action` draw from these. Call it inside [`with`].
+    pub fn during<T>(&mut self, action: impl FnOnce() -> T) -> T {
+        RANDOM.set(self.random.take());
+        RAND48.set(self.rand48);
+        let result = action();
+        *self = Self { random: RANDOM.take(), rand48: RAND48.take() };
+        result
+    }
+}
+
 /// The address of the replacement for the function called `name`, if it has one.
 pub fn address_of(name: &str) -> Option<usize> {
     let function = match name {

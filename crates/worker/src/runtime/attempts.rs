@@ -11,22 +11,26 @@ use stencil_kernels::AttemptCheck;
 use stencil_net::{Access, Connection, Service};
 use stencil_protocol::worker::{FromWorker, ToWorker};
 use stencil_protocol::{Attempt, Incarnation};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, watch};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A question is then asked again, on a new connection.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(15);
 
-type Question = ((Incarnation, Attempt), oneshot::Sender<Option<bool>>);
+type Question = ((Incarnation, Attempt), std::sync::mpsc::Sender<Option<bool>>);
 
 /// Starts to serve the returned check, which must be called outside the runtime's threads.
 pub fn start(access: Access, leader: watch::Receiver<Option<String>>) -> AttemptCheck {
-    let (questions, asked) = mpsc::unbounded_channel();
+    let (relayed, asked) = mpsc::unbounded_channel();
+    // The caller must not touch Tokio: a thread's first use of that takes the dynamic linker's
+    // lock, which a library's constructor holds while it waits for this check.
+    let (questions, to_relay) = std::sync::mpsc::channel();
+    std::thread::spawn(move || to_relay.into_iter().try_for_each(|it| relayed.send(it)));
     tokio::spawn(Asker { access, leader, connection: None }.serve(asked));
     Arc::new(move |task| {
-        let (sender, answer) = oneshot::channel();
+        let (sender, answer) = std::sync::mpsc::channel();
         drop(questions.send(((Incarnation(task.job), Attempt(task.attempt)), sender)));
-        answer.blocking_recv().ok()?
+        answer.recv().ok()?
     })
 }
 
