@@ -3,12 +3,16 @@
 import os
 import subprocess
 import sys
+import threading
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from support import PATIENCE_S, Cluster
 from test_driver_files import HEAD, drive  # noqa: F401
+
+import stencil
 
 Drive = Callable[..., tuple[str, str]]
 
@@ -327,3 +331,15 @@ def test_a_resume_keeps_the_large_results_that_its_set_up_clears(
     found = "[np.load(it)[0] for it in glob.glob('in/*')]"
     drive("run", LOOP.format(clear + "os.mkdir('in')", save, found), "die", code=9)
     assert go_on(cluster, tmp_path, export(cluster, tmp_path), tmp_path) == f"from 3 {WHOLE}"
+
+
+@pytest.mark.filterwarnings("error")
+def test_jobs_in_a_pool_of_threads_do_not_hold_up_each_others_points() -> None:
+    def drive_one(_: int) -> None:
+        with stencil.Job(reference=True) as job:
+            for _ in job.steps(3, stencil.State()):
+                both.wait(PATIENCE_S)
+
+    both = stencil.scratch(threading.Barrier(2))
+    with ThreadPoolExecutor(2) as pool:
+        assert [*pool.map(drive_one, range(4))] == [None] * 4

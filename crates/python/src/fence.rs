@@ -14,10 +14,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 
 use stencil_client::{Interrupt, Result, Tenure};
-use stencil_paths::{Gate, is_exempt};
+use stencil_paths::Gate;
 
-/// Bounds the cache of each folder's store.
-const FOLDERS_MAX: usize = 4096;
+/// Bounds the sets of paths that are remembered.
+const PATHS_MAX: usize = 4096;
 
 /// Stands for the processes whose ids this one can look up.
 static HOST: LazyLock<String> = LazyLock::new(|| {
@@ -49,6 +49,8 @@ struct Seen {
     /// The time of the oldest such gate whose driver may be alive, and so may have files open.
     shared_since_s: Option<i64>,
     unshared: BTreeSet<PathBuf>,
+    /// The paths that the script may have open for writing.
+    changed: BTreeSet<PathBuf>,
 }
 
 impl Fence {
@@ -95,11 +97,20 @@ impl Fence {
 
     fn store_for(&self, path: &Path) -> Option<PathBuf> {
         let (folder, mut seen) = (path.parent()?, self.seen());
-        if seen.stores.len() >= FOLDERS_MAX {
+        if seen.stores.len() >= PATHS_MAX {
             seen.stores.clear();
         }
         let find = || Some(stencil_kernels::store_of_marks(folder)?.join("drivers"));
         seen.stores.entry(folder.into()).or_insert_with(find).clone()
+    }
+
+    /// Notes that the script may hold `path` open from now on.
+    pub fn note_change(&self, path: &Path) {
+        let changed = &mut self.seen().changed;
+        if changed.len() >= PATHS_MAX {
+            *changed = descriptors().map(|it| it.1).filter(|it| changed.contains(it)).collect();
+        }
+        changed.insert(path.into());
     }
 
     /// Cuts earlier drivers off from the file system of `path`.
@@ -118,6 +129,7 @@ impl Fence {
     /// Returns the gate through which to change `path`, if there can be one. The change must not
     /// be made if the fence [is closed](Self::is_closed) afterwards.
     pub fn before_change(&self, path: &Path, interrupt: Option<Interrupt>) -> Result<Option<Gate>> {
+        self.note_change(path);
         let Some(store) = self.store_for(path).filter(|_| !self.is_closed()) else {
             return self.confirm(interrupt).map(|_| None);
         };
@@ -200,12 +212,12 @@ impl Fence {
         let Ok(null) = File::options().read(true).write(self.is_observed).open("/dev/null") else {
             return;
         };
-        let here = std::env::current_dir().unwrap_or_default();
+        let changed = self.seen().changed.clone();
         let streams = Vec::from_iter(descriptors().filter(|it| it.0 < 3).map(|it| it.1));
         for (number, path) in descriptors() {
             let link = fs::symlink_metadata(format!("/proc/self/fd/{number}"));
             let can_write = link.is_ok_and(|it| it.permissions().mode() & libc::S_IWUSR != 0);
-            if can_write && path.is_file() && !streams.contains(&path) && !is_exempt(&path, &here) {
+            if can_write && path.is_file() && !streams.contains(&path) && changed.contains(&path) {
                 // SAFETY: the descriptor stays open, and its owner still closes it.
                 #[allow(unsafe_code)]
                 unsafe {

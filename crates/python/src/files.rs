@@ -332,6 +332,7 @@ impl Files {
         paths: Vec<String>,
     ) -> PyResult<()> {
         let fence = unobserved(|| Fence::new(name, tenure, place, self.is_observed()));
+        self.changes().iter().for_each(|(path, _)| fence.note_change(path.as_ref()));
         self.shared.lock().fences.push(fence.clone());
         let here = std::env::current_dir().unwrap_or_default().join("any");
         let mut paths = paths.into_iter().map(PathBuf::from).chain([here]);

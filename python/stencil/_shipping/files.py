@@ -289,6 +289,16 @@ def drop_set_aside() -> None:
     _files.drop_set_aside()
 
 
+def has_changed(path: str) -> bool:
+    """Whether the process is known to have opened it for writing."""
+    return path in dict(_files.changes())
+
+
+def driving_threads() -> set[int]:
+    """The ids of the threads that have a job open."""
+    return {*_jobs.values()}
+
+
 def has_made(path: str) -> bool:
     """Whether the process is known to have made or replaced it, and not only changed an old one."""
     return _files.has_made(path)

@@ -64,7 +64,11 @@ def before_use(path: str, access: Access) -> None:
         raise _refusal(path, earlier)
     if access == "list":
         for each in [it for it in _sources if it.startswith(f"{path}/")]:
-            before_use(each, "look")
+            if os.path.dirname(each) == path:
+                before_use(each, "look")
+            elif each != _sources[each].path:
+                with suppress(OSError):
+                    os.makedirs(os.path.dirname(each))
     elif source := _sources.get(path):
         if access == "replace" or _bring(path, source) or access == "remove":
             del _sources[path]

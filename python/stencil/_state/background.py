@@ -50,7 +50,12 @@ class Background:
 
     def _busy_threads(self) -> Iterator[threading.Thread]:
         queues = _variable("concurrent.futures.thread", "_threads_queues")
+        # A pool whose threads drive jobs does not work for any of their loops.
+        driving = files.driving_threads()
+        of_jobs = [queue for it, queue in queues.items() if it.ident in driving]
         for thread in threading.enumerate():
+            if thread.ident in driving or queues.get(thread) in of_jobs:
+                continue
             is_queued = thread in queues and not queues[thread].empty()
             top = sys._current_frames().get(thread.ident or 0)
             if thread is threading.current_thread() or top is None:

@@ -48,7 +48,13 @@ def _descriptors() -> Iterator[Descriptor]:
                 yield Descriptor(number, path, status.st_ino, bool(flags & os.O_APPEND))
 
 
-_INHERITED = {it.path for it in _descriptors() if os.get_inheritable(it.number)}
+def _is_inheritable(number: int) -> bool:
+    with suppress(OSError):  # Another thread may have closed it.
+        return os.get_inheritable(number)
+    return False
+
+
+_INHERITED = {it.path for it in _descriptors() if _is_inheritable(it.number)}
 """Such as a batch script's log or lock. Python's own files are not inheritable."""
 
 
@@ -116,7 +122,9 @@ class Buffers:
             left.pop(number, None)
         units = {path: unit for path in left.values() for unit in _units(path, runtimes)}
         self._units = [*units.values()]
-        self._unowned = {*left.values()} - units.keys()
+        # Python's copies of descriptors, such as of a redirected stream, are not inheritable.
+        doubtful = (at for it, at in left.items() if files.has_changed(at) or _is_inheritable(it))
+        self._unowned = {*doubtful} - units.keys()
 
 
 class _Hdf5:
