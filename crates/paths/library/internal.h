@@ -51,6 +51,8 @@ enum kind {
     LIST = 'i',
     READ = 'r',
     RUN = 'x',
+    ADJUST = 'p',
+    ADJUST_LINK = 'q',
     UPDATE = 'u',
     APPEND = 'a',
     EMPTY = 'e',
@@ -65,6 +67,8 @@ enum kind {
     CHILD = 'F',
     HELD = 'H',
     HELD_LOG = 'L',
+    ADDING = 'A',
+    ADDED = 'B',
     MAPPED = 'M',
     MESSAGE = 'C',
 };
@@ -92,6 +96,8 @@ bool is_borrowing_memory(void);
 bool note(enum kind kind, int folder, const char **path, struct path *room);
 // Tells the observer something, and returns whether it has heard.
 bool tell(enum kind kind, const char *text);
+// Tells it that a log is about to be added to, and returns whether that may go on.
+bool may_add_to(const char *path);
 bool path_of_descriptor(int file, struct path *path);
 bool exists(int folder, const char *path);
 
@@ -112,16 +118,27 @@ struct descriptor {
     // Whether it may be read, but the observer has not been told so yet.
     bool is_unread;
     bool is_reported;
+    // Whether the observer knows that the running task adds to this log.
+    bool is_announced;
+    bool has_written;
+    // Whether it was opened to append. If so, the bytes that it is known to have added since the
+    // observer was last told, and the calls that may have added others.
+    bool appends;
+    int64_t added, uncounted;
     uint64_t owner, opening;
     dev_t device;
     ino_t inode;
-    off_t first_length, reported_offset;
+    off_t first_length, reported_offset, flushed_offset;
     FILE *stream;
     void (*flush_units)(const int *);
+    int unit;
 };
 
 // Begins to follow a descriptor. Returns null unless it is a regular file.
 struct descriptor *track(int file, enum state state);
+
+// Notes the stream that writes to it.
+void set_stream(struct descriptor *it, FILE *stream);
 
 // opening.c
 
@@ -136,4 +153,6 @@ extern __thread struct fortran_opening {
     // That of its run-time library, or null outside such a statement.
     void (*flush_units)(const int *);
     bool appends_text;
+    // A `newunit` is chosen only in the course of the statement.
+    const int32_t *unit;
 } fortran_opening;

@@ -16,6 +16,7 @@ mod library;
 mod observer;
 mod shadow;
 pub mod stores;
+pub mod umask;
 mod versions;
 mod wire;
 
