@@ -21,8 +21,12 @@ A driver that was paused, or only busy, while another took its job [went on writ
 The fence outlasts the job in a submitted script, which can be replaced while it writes its results. It also outlasts it in a replaced driver, whose `finally` blocks would run next.
 Under plain `python` it is lifted once the error has been handled, since a notebook goes on to other work.
 
+At first the question waited for a leader without end. A script then could not save anything once its cluster was gone, and a test that had paused the leader hung.
+Now it waits ten seconds, and then goes by the gates alone: it stops if its own has been closed, or if it sees a successor's. The working directory's gate is opened with the job, if its store exists.
+
 ## What remains
 
+- A driver that reaches no leader, and has no gate on a file system yet, may change files there if its successor has no gate there either.
 - Gates are kept for each account. A successor under another account stops its predecessor only once that has heard from the leader.
 - Under plain `python`, compiled code and programs that already run are not fenced, and a pause can fall between the check and the call.
 - A woken driver can add one more write to a log that it has open. A file with several hard links is not replaced by a copy.

@@ -8,6 +8,6 @@ Found by an independent tester (a model), on drivers.
 
 **Fix.** Drivers are [fenced](../fencing-drivers.md).
 
-**Cost.** One question to a quorum before the first change on each file system, which waits while no controller leads. Then one look at a link for each change.
+**Cost.** One question to a quorum before the first change on each file system, which waits up to ten seconds for a leader. Then one look at a link for each change.
 
 **Test.** `python/tests/test_replaced_drivers.py`.

@@ -4,10 +4,13 @@ import os
 import signal
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
 from support import PATIENCE_S, Cluster, finish, wait_for
+
+import stencil
 
 SCRIPT = """
 import os, subprocess, sys, time
@@ -91,3 +94,12 @@ def test_the_result_stays_the_new_drivers(
         old.kill()
     assert (tmp_path / "result").read_text() == "new"
     assert old.returncode and "another driver has taken over" in errors
+
+
+def test_a_driver_can_save_its_results_when_its_cluster_is_gone(tmp_path: Path) -> None:
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        job = stencil.Job(cluster=cluster.folder)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as elsewhere:
+        assert Path(elsewhere, "result").write_text("saved")
+    job._is_open = False
+    job._native.leave(None)

@@ -12,10 +12,13 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
-use stencil_client::{Interrupt, Result, Tenure};
+use stencil_client::{Error, Interrupt, Result, Tenure};
 use stencil_paths::Gate;
 
+/// A script must be able to save its results when its cluster is gone for good.
+const LEADER_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Bounds the sets of paths that are remembered.
 const PATHS_MAX: usize = 4096;
 
@@ -36,6 +39,8 @@ pub struct Fence {
     has_predecessor: bool,
     is_observed: bool,
     is_closed: AtomicBool,
+    /// Whether it stays up after the driver has left its job.
+    pub is_kept: AtomicBool,
     seen: Mutex<Seen>,
 }
 
@@ -70,6 +75,7 @@ impl Fence {
             has_predecessor: number > 1,
             is_observed,
             is_closed: AtomicBool::new(false),
+            is_kept: AtomicBool::new(false),
             seen: Mutex::default(),
         });
         let weak = Arc::downgrade(&fence);
@@ -79,6 +85,11 @@ impl Fence {
 
     fn seen(&self) -> MutexGuard<'_, Seen> {
         self.seen.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// A job lets go of its tenure when its driver leaves it.
+    pub fn is_up(&self) -> bool {
+        self.is_kept.load(Relaxed) || Arc::strong_count(&self.tenure) > 1
     }
 
     /// Whether the driver is known to have been replaced.
@@ -120,8 +131,10 @@ impl Fence {
             return Ok(());
         };
         let others = self.other_gates(&store);
-        if others.is_empty() || self.confirm(interrupt)? {
+        if others.is_empty() || self.confirm(interrupt)? == Some(true) {
             self.clear(store, others);
+        } else {
+            self.clear(store, others.into_iter().filter(|it| !self.is_later(it)).collect());
         }
         Ok(())
     }
@@ -138,14 +151,16 @@ impl Fence {
             return Ok(Some(gate));
         }
         // Only the controllers can tell a successor from a user who has deleted the store.
-        self.seen().opened.remove(&store);
+        let was_open = self.seen().opened.remove(&store);
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&store);
         let (is_open, others) = (made.and_then(|()| gate.open()).is_ok(), self.other_gates(&store));
         match self.confirm(interrupt) {
-            Ok(true) => {}
+            Ok(Some(true)) => {}
+            // With no leader, the gates are all that there is to go by.
+            Ok(None) if !was_open && !others.iter().any(|it| self.is_later(it)) => {}
             outcome => {
                 _ = gate.close();
-                return outcome.map(|_| None);
+                return outcome.map(|_| self.close()).map(|()| None);
             }
         }
         self.seen().opened.extend(is_open.then(|| store.clone()));
@@ -153,12 +168,36 @@ impl Fence {
         Ok(is_open.then_some(gate))
     }
 
-    fn confirm(&self, interrupt: Option<Interrupt>) -> Result<bool> {
-        let is_held = !self.is_closed() && self.tenure.confirm(interrupt)?;
-        if !is_held {
-            self.close();
+    /// Opens the gate for `path` while a leader is at hand, unless that would make a new store.
+    pub fn open_early(&self, path: &Path, interrupt: Option<Interrupt>) -> Result<()> {
+        match self.store_for(path).is_some_and(|it| it.is_dir()) {
+            true => self.before_change(path, interrupt).map(drop),
+            false => Ok(()),
         }
-        Ok(is_held)
+    }
+
+    /// Whether the job is still this driver's. `None` if no leader has answered in time.
+    fn confirm(&self, interrupt: Option<Interrupt>) -> Result<Option<bool>> {
+        let deadline = Instant::now() + LEADER_WAIT_MAX;
+        let gives_up =
+            move || interrupt.as_ref().is_some_and(|it| it()) || Instant::now() > deadline;
+        let answer = if self.is_closed() {
+            Ok(false)
+        } else {
+            self.tenure.confirm(Some(Arc::new(gives_up)))
+        };
+        match answer {
+            Err(Error::Interrupted) if Instant::now() > deadline => return Ok(None),
+            Ok(false) => self.close(),
+            _ => {}
+        }
+        answer.map(Some)
+    }
+
+    /// Whether that gate is a successor's.
+    fn is_later(&self, link: &Path) -> bool {
+        let number = |name: &str| name.split('_').nth(1)?.parse::<u64>().ok();
+        link.file_name().and_then(|it| number(it.to_str()?)) > number(&self.own)
     }
 
     /// Those of the job's other drivers that may be alive. It deletes any job's dead ones.

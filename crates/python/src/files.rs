@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::OsString;
 use std::ops::{Deref, DerefMut};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
 use pyo3::prelude::*;
@@ -63,7 +64,7 @@ impl Shared {
         interrupt: Option<Interrupt>,
     ) -> client::Result<Result<Option<Gate>, String>> {
         let (fences, mut gate) = (self.lock().fences.clone(), None);
-        for fence in fences {
+        for fence in fences.iter().filter(|it| it.is_up()) {
             if !is_change {
                 fence.before_use(path, interrupt.clone())?;
                 continue;
@@ -341,7 +342,8 @@ impl Files {
         self.changes().iter().for_each(|(path, _)| fence.note_change(path.as_ref()));
         self.shared.lock().fences.push(fence.clone());
         let here = std::env::current_dir().unwrap_or_default().join("any");
-        let mut paths = paths.into_iter().map(PathBuf::from).chain([here]);
+        blocking(|| unobserved(|| fence.open_early(&here, Some(on_signal()))))?;
+        let mut paths = paths.into_iter().map(PathBuf::from);
         blocking(|| {
             unobserved(|| paths.try_for_each(|it| fence.before_use(&it, Some(on_signal()))))
         })
@@ -470,6 +472,13 @@ impl Files {
     /// Whether this process may have been replaced as the driver of the job `name`.
     fn may_be_replaced(&self, name: &str) -> bool {
         self.shared.lock().fences.iter().any(|it| it.name == name && it.may_be_closed())
+    }
+
+    /// Keeps the fence of the job `name` up after the driver has left that.
+    fn keep_fence(&self, name: &str) {
+        for fence in self.shared.lock().fences.iter().filter(|it| it.name == name) {
+            fence.is_kept.store(true, Ordering::Relaxed);
+        }
     }
 
     /// Lets the process change files, whoever has the job `name`.

@@ -183,7 +183,8 @@ def lift_fence(name: str) -> None:
 
 def on_leaving(name: str, error: BaseException | None) -> None:
     """Lifts the job's fence, unless what the script does next could harm a successor's files."""
-    if _files.may_be_replaced(name):
+    _files.keep_fence(name)
+    if _files.may_be_replaced(name) and (error or _files.is_observed):
         if isinstance(error, OSError) and not isinstance(error, Error):
             error.add_note(f"It seems that another driver has taken over the job `{name}`")
         # A notebook goes on to other work once it has handled the error.
