@@ -1,4 +1,4 @@
-"""Random scripts are cut and continued, and end with the values and the files of an unbroken run."""
+"""Random scripts are cut and continued, and end with the values and files of an unbroken run."""
 
 import os
 import random
