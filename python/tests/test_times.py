@@ -54,6 +54,14 @@ def test_text_that_readers_drop_is_refused(grid: Any, end: str, calendar: str) -
         grid.forcing(path, "v")
 
 
+def test_words_that_change_no_time_are_accepted(grid: Any) -> None:
+    for nth, end in enumerate(["UTC 00:00:00", "00:00 (UTC)", "00:00:00, UTC", "00:00 (noleap)"]):
+        path = numbered(
+            f"{nth}.nc", [0, 1], units=f"days since 2000-01-01 {end}", calendar="noleap"
+        )
+        assert grid.forcing(path, f"v{nth}", variable="v").at(date(2000, 1, 2))[0] == 1
+
+
 def test_a_records_file_goes_by_that_hour(grid: Any) -> None:
     files = written(grid, "{year}.nc", [datetime(2001, 1, 1, 3)], "hours since 2000-12-31 12")
     assert files == {"2001.nc": [15]}

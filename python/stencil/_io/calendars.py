@@ -16,6 +16,7 @@ from stencil.errors import BadInput
 from stencil.task import Array
 
 _PARTS = ("year", "month", "day", "hour", "minute", "second", "microsecond")
+_ALIASES = {"standard": ["gregorian"], "noleap": ["365_day"], "all_leap": ["366_day"]}
 _DAY, _UNIVERSAL = r"[+-]?\d+-\d\d?-\d\d?", r"\s*(?:Z|UTC?|GMT)"
 _PLAIN_DATE = re.compile(
     rf"{_DAY}([ T_]\d\d?:\d\d?(:\d\d?(\.\d*)?)?( ?[+-]\d\d:\d\d| [+-]?0[0:]*)?)?({_UNIVERSAL})?",
@@ -58,7 +59,9 @@ def plain_units(units: str, calendar: str) -> str:
     unit, *rest = re.split(r"\s+since\s+", units.strip(), maxsplit=1, flags=re.IGNORECASE)
     if not rest or _PLAIN_DATE.fullmatch(rest[0]):
         return units
-    if found := _ANY_DATE.fullmatch(rest[0]):
+    # These words change no time.
+    remarks = rf",?\s*\(?\b(UTC|GMT|{'|'.join([calendar, *_ALIASES.get(calendar, ())])})\b\)?"
+    if found := _ANY_DATE.fullmatch(re.sub(remarks, "", rest[0], flags=re.IGNORECASE)):
         _, *clock, sign, zone_hours, zone_minutes = found.groups("0")
         zone = (int(zone_hours) * 3600 + int(zone_minutes) * 60) * (-1 if sign == "-" else 1)
         meant = np.dot([*map(float, clock)], [3600, 60, 1]) - zone
