@@ -18,6 +18,7 @@ mod view;
 
 use std::sync::Arc;
 
+use stencil_model::files::{Umask, Undoing};
 use stencil_model::{
     CHECKSUM_KERNEL, Kernel, KernelError, KernelLoader, KernelSource, KernelSpec, Registry, Schema,
 };
@@ -54,6 +55,9 @@ impl Role {
         matches!(self, Self::Worker | Self::Reference)
     }
 }
+
+/// The environment variable that holds a worker's name, in it and in its programs.
+const WORKER: &str = "STENCIL_WORKER";
 
 /// Loads built-in, native and Python kernels.
 pub struct Loader {
@@ -146,6 +150,12 @@ impl KernelLoader for Loader {
 
     fn survives_rollback(&self, attempt: u32) -> bool {
         self.files.survives_rollback(attempt)
+    }
+
+    fn begin_attempt(&self, attempt: u32, undoing: &Undoing, umask: Option<&Umask>) {
+        // A worker has one job at a time, whose hosts and programs inherit this.
+        rustix::process::umask(stencil_paths::umask::on_behalf_of(umask).into());
+        self.files.begin_attempt(attempt, undoing);
     }
 
     fn forget(&self, job: u64) {
