@@ -87,8 +87,7 @@ pub fn number_attempt(
 /// copy numbers its attempts as it has before, so this gives a new number if the listed one has served.
 pub fn number_rollback(
     working_directory: &Path,
-    first: u64,
-    job: u64,
+    [first, job]: [u64; 2],
     attempt: u32,
     is_current: impl Fn() -> bool,
 ) -> Result<u64> {

@@ -180,7 +180,7 @@ impl Ranks {
         if let Some(&lineage) = task.lineage.filter(|_| !has_process && saved_by != Some(attempt)) {
             let (own, is_current) =
                 (self.ids(&lineage)?.1, || stencil_kernels::is_current(lineage));
-            attempt = files::number_rollback(folder, job, own, lineage.attempt, is_current)?;
+            attempt = files::number_rollback(folder, [job, own], lineage.attempt, is_current)?;
             files::check_descent(folder, job, saved_by.unwrap_or(attempt), epoch)?;
             // The files of a rank that may be alive would have to be copied.
             spawn::after_kills(|| ());
