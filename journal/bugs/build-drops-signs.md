@@ -14,7 +14,7 @@ Scalar masks are integer instructions, with other labels. A function that is not
 A generic interface called `max` overrides the intrinsic, but must be put into each scoping unit, which takes a parser. That was not built.
 The first narrowing looked only for bitwise operations in the dump. The generated test broke it in two of 16 Fortran libraries, since GCC later turns two shifts into an `and`.
 
-An independent tester (a model) then found sources that no longer compiled: C++ under `-fno-builtin`, those that define their own `fmax`, and `target("no-fma")`. `test_unusual_sources_still_build` has each.
+An independent tester (a model) then found sources that no longer compiled: C++ under `-fno-builtin`, those that define their own `fmax`, and `target("no-fma")`. `test_unusual_sources_still_build` has each. It also found that `__builtin_copysign` had lost its fixed result, so those names are mapped too.
 
 **Cost.** Such Fortran routines lose their vectors; that was not timed, and the ocean example has none. GCC inlines nothing into a function with `target("arch=...")`, so a C or C++ file that has one calls the definitions instead,
 and cannot use them in constant expressions.

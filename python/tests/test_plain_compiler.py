@@ -187,3 +187,15 @@ def test_unusual_sources_still_build(
     use = "double f(double a, double b) { return copysign(fmax(a, b), b) + signbit(a); }\n"
     (source := tmp_path / f"k.{suffix}").write_text(beginning + use)
     assert stencil.build(source, flags=flags)._code
+
+
+def test_the_built_in_names_have_the_fixed_results_too(tmp_path: Path) -> None:
+    (source := tmp_path / "k.c").write_text("""#include "stencil.h"
+volatile double lost = -__builtin_nan("");
+int kernel(stencil_task *task) {
+  stencil_contribute(task, 0, __builtin_copysign(1, lost));
+  return STENCIL_OK;
+}""")
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        assert job.launch(stencil.build(source).kernel, reduce="sum") == 1

@@ -48,6 +48,7 @@ _LOOSE = re.compile(r"-Ofast|-f(fast|unsafe|associative)-math|-fno-signed-zeros|
 _EXACT_HEADERS = ["-isystem", str(INCLUDE_FOLDER / "exact")]
 # GCC inlines nothing into a function that names a processor of its own, or fewer instructions.
 _OWN_PROCESSOR = re.compile(r'target(__)?[\s(]*"[^)\n]*\b(arch=|no-)')
+_BUILT_IN = re.compile(r"\b__builtin_(copysign|fmin|fmax)")
 _OWN_DEFINITION = re.compile(
     r"\b((?:copysign|fmin|fmax)f?)\s*\("
     r"(?:\s*(?:const )?(?:double|float) +(?!__)\w+\s*[,)]){2}[\w\s()]*\{"
@@ -158,6 +159,7 @@ def _compile(path: Path, own_folder: Path, flags: Sequence[str], readings: Readi
     elif is_exact:
         text = _run(language, [*options, "-E", source], folder).stdout
         options += ["-DSTENCIL_CANNOT_INLINE"] if _OWN_PROCESSOR.search(text) else []
+        options += ["-include", "stencil_builtins.h"] if _BUILT_IN.search(text) else []
         options += [f"-DSTENCIL_OWN_{name}" for name in _OWN_DEFINITION.findall(text)]
     _run(language, [*options, "-c", *given, "-o", f"{source}.o"], folder)
     with suppress(OSError):

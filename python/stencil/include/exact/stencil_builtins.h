@@ -3,6 +3,7 @@
  * A NaN's sign is positive, and -0 is below +0. The system's headers then use these in place of
  * GCC's built-in functions. */
 #pragma once
+#pragma GCC system_header
 
 #if __cplusplus >= 201103L
 #define STENCIL_RULE constexpr
@@ -24,11 +25,12 @@
 STENCIL_RULES(float, f)
 STENCIL_RULES(double, )
 
-#ifdef __cplusplus
+#define __builtin_copysign __stencil_copysign
+#define __builtin_fmin __stencil_fmin
+#define __builtin_fmax __stencil_fmax
 #define __builtin_copysignf __stencil_copysignf
 #define __builtin_fminf __stencil_fminf
 #define __builtin_fmaxf __stencil_fmaxf
+#ifdef __cplusplus
 #define __builtin_signbit(x) (__stencil_copysign(1.0, (double)(x)) < 0)
-#else
-#define __builtin_signbit(x) ((copysign)(1.0, (double)(x)) < 0)
 #endif

@@ -10,6 +10,7 @@
 #else
 #define STENCIL_EXTERN extern
 #define STENCIL_NO_THROW
+#define __builtin_signbit(x) ((copysign)(1.0, (double)(x)) < 0)
 #endif
 #ifdef STENCIL_CANNOT_INLINE
 #define STENCIL_INLINE STENCIL_EXTERN __attribute__((__weak__))
