@@ -141,8 +141,9 @@ impl Pairing {
         let tests: [fn(&It, &It) -> bool; 4] = [
             |a, b| a.is_set_up_like(b) && a.shares_a_field(b),
             |a, b| a.is_set_up_like(b) && a.fields == b.fields,
-            It::is_set_up_like,
             It::shares_a_field,
+            // All empty graphs are set up alike, so this comes last.
+            It::is_set_up_like,
         ];
         let mut pairing = Self::default();
         for test in tests {
