@@ -296,10 +296,11 @@ impl Manifest {
     }
 
     /// Passes over `jump` ids, and gives a new one to the pages from `open_page` on. That is the
-    /// first page whose bytes do not follow from the log so far.
-    pub fn renew_ids(&mut self, jump: u64, open_page: u64) {
+    /// first page whose bytes do not follow from the log so far. Returns the ids passed over.
+    pub fn renew_ids(&mut self, jump: u64, open_page: u64) -> Range<u64> {
         self.next.0 += jump;
         self.page_ids.insert(open_page, CheckpointId(self.next.0 | PAGES));
+        self.next.0 - jump..self.next.0
     }
 
     /// Records where repairs put packs, so that a later leader can name the machines it needs.

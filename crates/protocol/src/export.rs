@@ -73,6 +73,10 @@ pub struct Description {
     /// The name that its script asked for, if any.
     #[serde(default)]
     pub name_in_script: Option<String>,
+    /// The checkpoint ids that its job passed over. Its run's exports with such an id are from a part
+    /// of the log that was lost when the controllers' folders were put back from a copy.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    pub skipped_checkpoints: Vec<Range<u64>>,
 }
 
 impl Description {
@@ -90,7 +94,14 @@ impl Description {
 
     /// Whether the job came here by way of `other`, so that this export outranks that one.
     pub fn descends_from(&self, other: &ExportId) -> bool {
-        self.id.iter().chain(&self.ancestors).any(|later| other.precedes(later))
+        !self.has_parted_from(other)
+            && self.id.iter().chain(&self.ancestors).any(|later| other.precedes(later))
+    }
+
+    /// Whether `other` is of the same run, but of a history that this export's log does not have.
+    pub fn has_parted_from(&self, other: &ExportId) -> bool {
+        self.id.is_some_and(|own| own.run == other.run)
+            && self.skipped_checkpoints.iter().any(|ids| ids.contains(&other.checkpoint))
     }
 }
 

@@ -192,8 +192,9 @@ impl Job {
         Ok(self.driver()?.job.incarnation().map(|it| it.0))
     }
 
-    fn driver_number(&self) -> PyResult<(u64, u64)> {
-        self.call(client::Job::driver_number).map(|it| (it.series, it.number))
+    fn driver_number(&self) -> PyResult<Vec<u64>> {
+        let driver = self.call(client::Job::driver_number)?;
+        Ok([vec![driver.series, driver.number], driver.earlier_series].concat())
     }
 
     fn confirm_driver(&self) -> PyResult<()> {

@@ -111,10 +111,13 @@ class Manifest:
         """Begins the tenure of a driver of `job`, which begins as `heir` if it is new here."""
         own = self.jobs.setdefault(job, replace(heir or Author(), driver=driver))
         if own.driver[0] != driver[0]:
-            # The cluster was recovered, so the job may go another way than its exports did.
-            self.jobs[f"{job}/{own.driver[0]}"] = replace(own)
+            # The cluster's log may be an old one. So the job may go another way than its exports
+            # did, and has only the records of the last series that this log knows.
+            self.jobs[f"{job}/{own.driver[0]}"] = own
+            earlier = (self.jobs.get(f"{job}/{series}") for series in driver[2:])
+            own = self.jobs[job] = replace(next(filter(None, earlier), own))
         self.tenure += 1
-        own.driver, own.tenures = driver, [*own.tenures, self.tenure]
+        own.driver, own.tenures = driver[:2], [*own.tenures, self.tenure]
 
     def heir_of(self, export: Export) -> Author | None:
         """A job that begins from an export, if one of `jobs` wrote the records from before that."""
@@ -174,7 +177,8 @@ class Newcomer:
 
     job: str
     driver: Sequence[int] = (0, 0)
-    """Its series and its number. Within a series, a driver's successors have higher numbers."""
+    """Its series, its number, and then the series before its own, the latest first. Within a
+    series, a driver's successors have higher numbers."""
     overwrite: bool = False
     export: Export | None = None
     others: Collection[str] = ()

@@ -160,7 +160,7 @@ class Claim:
     def _check_own(self, found: Manifest) -> None:
         if found.id in self._newcomer.others:
             raise BadInput(f"this job already writes to {self._root}, or to a copy of it")
-        series, number = self._newcomer.driver
+        series, number, *_ = self._newcomer.driver
         newest = found.jobs.get(self._newcomer.job, Author()).driver
         if newest[0] == series and newest[1] > number:
             raise taken_over(self._root)

@@ -230,6 +230,8 @@ class Store:
         ):
             raise self._missing(records - 1)
         manifest = deepcopy(self.manifest)
+        for author in (it for name, it in manifest.jobs.items() if name != job):
+            self._credit_shared(author, self.manifest.jobs[job], records)
         for author in (manifest.jobs[job], manifest.jobs[self._newcomer.job]):
             author.records = max(author.records, records)
         manifest.shown = max(manifest.shown, records)
@@ -242,6 +244,14 @@ class Store:
                 tenure = int(key[1:].partition("-")[0]) if key.startswith("@") else 0
                 if int(record_name) < records and tenure in tenures:
                     self._drafts.fenced(workspace / name).unlink(missing_ok=True)
+
+    def _credit_shared(self, author: Author, publisher: Author, records: int) -> None:
+        """Series of one job's drivers share the records that were launched before they parted."""
+        while publisher.records <= author.records < records:
+            found = self._find(author.records, author)
+            if not found or found != self._find(author.records, publisher):
+                return
+            author.records += 1
 
     def _find(self, record: int, author: Author) -> Record | None:
         """A job's record, as the last of its drivers to launch it had it. That one was committed.
@@ -318,6 +328,12 @@ class Store:
             return BadInput(
                 f"{self._root} no longer has the exported job's record {record}, so another run "
                 "may have written there since; put back a copy that has it, or name a new folder"
+            )
+        series = (it for job, it in self.manifest.jobs.items() if f"{self._newcomer.job}/" in job)
+        if any(it.records > record for it in series):
+            return BadInput(
+                f"{self._root} no longer has record {record}, since the job replaced it under "
+                "another copy of the cluster's log; put back a copy of the output that has it"
             )
         where = self._root / self.workspace
         return BadInput(f"record {record} lacks a file that a worker wrote to {where}")

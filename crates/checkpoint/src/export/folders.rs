@@ -171,11 +171,13 @@ pub(super) fn read_description(path: &Path) -> Result<Description> {
 }
 
 /// The folders beside this one in which the same run exported earlier. Other runs' are the user's.
-pub(super) fn earlier_folders(folder: &Path) -> Result<Vec<PathBuf>> {
+pub(super) fn earlier_folders(folder: &Path, description: &Description) -> Result<Vec<PathBuf>> {
     let (Some(ours), Some(parent)) = (id_of(folder), folder.parent()) else {
         return Ok(Vec::new());
     };
-    let is_earlier = |id: &ExportId| id.run == ours.run && id.precedes(&ours);
+    let is_earlier = |id: &ExportId| {
+        id.run == ours.run && id.precedes(&ours) && !description.has_parted_from(id)
+    };
     let earlier = exports_in(parent)?.into_iter().filter(|(id, _)| is_earlier(id));
     Ok(earlier.map(|(_, path)| path).collect())
 }

@@ -84,7 +84,7 @@ fn with_array(folder: &Path, field: FieldId, work: impl FnOnce(Array) -> Result<
 fn draft(folder: &Path, contents: &Contents) -> Result<()> {
     let create = |path: &Path| fs::create_dir_all(path).map_err(|why| unusable(path, why));
     // What earlier tries have left may be all that fills the disk.
-    remove_earlier(folder, folders::remove_unfinished);
+    remove_earlier(folder, &contents.description, folders::remove_unfinished);
     create(&folder.join("stencil"))?;
     for array in arrays(folder, &contents.description) {
         let is_staged = Array::needs_assembly(array.field);
@@ -118,13 +118,13 @@ fn tidy(folder: &Path, description: &Description) -> Result<()> {
     folder.ancestors().take(2).try_for_each(sync_folder)?;
     folder.parent().map_or(Ok(()), sync_parents).map_err(|why| unusable(folder, why))?;
     arrays(folder, description).for_each(|array| drop(fs::remove_dir_all(array.staging_folder())));
-    remove_earlier(folder, folders::remove);
+    remove_earlier(folder, description, folders::remove);
     Ok(())
 }
 
 /// Removes the same run's earlier folders in this way, as far as it can. They cost only space.
-fn remove_earlier(folder: &Path, remove: fn(&Path) -> Result<()>) {
-    for earlier in folders::earlier_folders(folder).unwrap_or_default() {
+fn remove_earlier(folder: &Path, description: &Description, remove: fn(&Path) -> Result<()>) {
+    for earlier in folders::earlier_folders(folder, description).unwrap_or_default() {
         if let Err(error) = remove(&earlier) {
             tracing::warn!(%error, "cannot remove an earlier export");
         }

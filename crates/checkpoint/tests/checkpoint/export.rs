@@ -388,3 +388,18 @@ fn the_folders_above_a_new_one_are_synced() {
     }
     assert!(opened.contains(&None) && opened.contains(&Some(c"new".into())), "{opened:?}");
 }
+
+#[test]
+fn an_export_neither_replaces_nor_outranks_one_whose_checkpoint_its_log_never_had() {
+    let (world, shared) = (saved_world(), TempDir::new().unwrap());
+    let at = |iteration| ExportId { iteration, checkpoint: iteration, ..id(&world, 9) };
+    let lost = write(&world, shared.path(), at(20), "job", &[]);
+    let common = write(&world, shared.path(), at(10), "job", &[]);
+    let mut contents = contents(&world, "job");
+    contents.description.iteration = 30;
+    contents.description.skipped_checkpoints = vec![1..5, 11..30];
+    let mut export = start_as(&world, shared.path(), at(30), contents);
+    assert_eq!(drive(&world, &mut export, 99), Some(Ok(())));
+    assert!(lost.exists() && !common.exists());
+    assert!(matches!(find(shared.path(), None), Err(ExportError::SeveralRuns(..))));
+}

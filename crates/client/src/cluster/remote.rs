@@ -68,7 +68,7 @@ impl Remote {
         Self {
             claim,
             incarnation: opened.incarnation,
-            driver: opened.driver,
+            driver: opened.driver.clone(),
             link,
             builtins: opened.builtins,
             auto_tiles: opened.auto_tiles,
@@ -257,7 +257,7 @@ impl Backend for Remote {
     }
 
     fn driver_number(&self) -> DriverNumber {
-        self.driver
+        self.driver.clone()
     }
 
     fn past(&self) -> Arc<Past> {

@@ -80,6 +80,7 @@ impl State {
             }
             Op::TakeOver => {
                 self.keeps_every_failed_job = true;
+                self.live.values_mut().chain(&mut self.shelf).for_each(|job| job.renew_series(cx));
                 self.redraw_job_ids(incarnation.jump(JOB_ID_JUMP_BITS));
             }
             Op::Recovered => self.recover(cx),

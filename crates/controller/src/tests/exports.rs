@@ -197,3 +197,20 @@ fn exports_to_other_folders_do_not_put_off_the_periodic_ones() {
     });
     assert!((5..=8).contains(&periodic) && plots > 10, "{periodic} and {plots}");
 }
+
+#[test]
+fn exports_of_two_continuations_of_one_log_outrank_only_those_from_before_they_parted() {
+    let (mut world, _) = running(3, |_| ());
+    let (common, backup) = (next_export(&world).0, world.controller.snapshot());
+    let [lost, present] = [(); 2].map(|()| {
+        world.restore(&backup);
+        world.run(5000);
+        let (id, description) = next_export(&world);
+        // As it will be once the next checkpoint is saved.
+        let id = ExportId { checkpoint: description.skipped_checkpoints.last().unwrap().end, ..id };
+        (id, Description { id: Some(id), ..description })
+    });
+    assert!(lost.1.descends_from(&common) && present.1.descends_from(&common));
+    assert!(lost.0.precedes(&present.0) || present.0.precedes(&lost.0));
+    assert!(!lost.1.descends_from(&present.0) && !present.1.descends_from(&lost.0));
+}

@@ -226,3 +226,20 @@ fn two_continuations_of_one_log_give_different_assignments_for_the_same_attempt(
     assert_eq!((lost.attempt.0, present.attempt.0), (1, 1));
     assert_ne!(lost, present);
 }
+
+#[test]
+fn drivers_of_two_continuations_of_one_log_have_different_series_with_one_ancestor() {
+    let (mut world, _) = running(3, |_| ());
+    let backup = world.controller.snapshot();
+    let newest = |state: &State| state.named("job").unwrap().drivers.newest.clone();
+    let [lost, present] = [(); 2].map(|()| {
+        world.restore(&backup);
+        world.controller.take_over();
+        world.run(20_000);
+        assert_eq!(newest(&world.controller.snapshot()), newest(&backup));
+        Driver::open(&mut world, spec("job"), 6);
+        newest(&world.controller.snapshot())
+    });
+    assert_ne!(lost.series, present.series);
+    assert_eq!([lost.earlier_series, present.earlier_series], [[newest(&backup).series]; 2]);
+}

@@ -82,13 +82,16 @@ pub struct Logged {
 }
 
 /// Orders a job's drivers, so that storage which they share can refuse one that was replaced.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DriverNumber {
-    /// It changes when the cluster is recovered, since the log may then lack some drivers. Numbers
+    /// Each leader's drivers have their own, since its log may be old, and lack some drivers. Numbers
     /// of different series cannot be compared.
     pub series: u64,
     /// Each driver has a higher one than those before it.
     pub number: u64,
+    /// The series that came before in this log, the latest first.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    pub earlier_series: Vec<u64>,
 }
 
 /// A place in a job's stream, as totals over the statements before it.

@@ -158,7 +158,7 @@ impl Driver {
         let opened = Opened {
             job: job.id,
             incarnation: job.incarnation,
-            driver: job.drivers.newest,
+            driver: job.drivers.newest.clone(),
             past: job.past().into(),
             builtins: registry.builtins(),
             auto_tiles: job.history.head_structure.schema().auto_tiles().map(<[_]>::to_vec),

@@ -219,6 +219,7 @@ impl Job {
                 skipped_pages: history.skipped_pages(),
             }),
             ancestors: self.exports.ancestors(self.next_export_id()),
+            skipped_checkpoints: self.exports.skipped_checkpoints.clone(),
             number_in_script: self.spec.number_in_script,
             name_in_script: self.spec.name_in_script.clone(),
             ..Description::default()

@@ -365,9 +365,14 @@ impl Job {
         self.skip_pack_ids(cx.incarnation.jump(PACK_ID_JUMP_BITS));
     }
 
+    /// Gives later drivers a series that no other continuation of the log so far gives.
+    pub(super) fn renew_series(&mut self, cx: &Applying) {
+        self.drivers.on_new_leader(cx.incarnation);
+    }
+
     fn skip_pack_ids(&mut self, count: u64) {
         let open_page = self.history.record.waiting_pages().end;
-        self.checkpoints.manifest_mut().renew_ids(count, open_page);
+        self.exports.skip_checkpoints(self.checkpoints.manifest_mut().renew_ids(count, open_page));
     }
 
     /// Moves the counters beyond any that a lost part of the log gave out, and rolls back if it runs.

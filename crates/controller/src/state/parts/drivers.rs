@@ -7,6 +7,9 @@ use stencil_protocol::node::Driver;
 use stencil_protocol::status::ScriptState;
 use stencil_protocol::{Incarnation, MachineName};
 
+/// How many earlier series a driver is told of.
+const EARLIER_SERIES_MAX: usize = 64;
+
 #[readonly::make]
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Drivers {
@@ -14,6 +17,9 @@ pub(crate) struct Drivers {
     pub key: Option<RetryKey>,
     /// The number of the last to do so.
     pub newest: DriverNumber,
+    /// The leadership whose series the next one begins.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    next_series: Option<Incarnation>,
     /// How many statements were logged when it did.
     pub inherited: Option<StatementId>,
     /// The driver that the cluster runs, if the job was submitted, and the machine that is to run it.
@@ -40,6 +46,9 @@ impl Drivers {
         (self.key, self.inherited) = (Some(key), Some(logged));
         self.script = is_submitted.then_some(ScriptState::Running);
         self.newest.number += 1;
+        if let Some(incarnation) = self.next_series {
+            self.begin_series(incarnation);
+        }
     }
 
     pub fn on_new_statement(&mut self) {
@@ -48,7 +57,15 @@ impl Drivers {
 
     /// A lost part of the log may have numbered more drivers.
     pub fn begin_series(&mut self, incarnation: Incarnation) {
-        self.newest.series = incarnation.0;
+        let DriverNumber { series, earlier_series, .. } = &mut self.newest;
+        earlier_series.insert(0, std::mem::replace(series, incarnation.0));
+        earlier_series.truncate(EARLIER_SERIES_MAX);
+        self.next_series = None;
+    }
+
+    /// A driver that outlives its leader keeps its series, by which its outputs know it.
+    pub fn on_new_leader(&mut self, incarnation: Incarnation) {
+        self.next_series = Some(incarnation);
     }
 
     /// Whether the job's latest driver is one that a user runs, and not the cluster.

@@ -1,6 +1,7 @@
 //! The exports that are wanted, and the one that a job began from.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -17,6 +18,8 @@ const BOUNDARY_TIMEOUT_MS: u64 = 30_000;
 const RECEIPTS_MAX: usize = 256;
 /// How many earlier runs an export names. It outranks older ones only by way of their descendants.
 const ANCESTORS_MAX: usize = 1024;
+/// An export no longer replaces or outranks those from before so many changes of leader.
+const SKIPS_MAX: usize = 1024;
 
 /// A job's dealings with shared storage.
 #[readonly::make]
@@ -46,6 +49,9 @@ pub(crate) struct Exports {
     run: u64,
     /// The last state of each of its earlier runs.
     earlier_runs: VecDeque<ExportId>,
+    /// The checkpoint ids that its leaders passed over, in order.
+    #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
+    pub skipped_checkpoints: Vec<Range<u64>>,
     /// The oldest first.
     receipts: VecDeque<(RetryKey, Receipt)>,
 }
@@ -98,6 +104,18 @@ impl Exports {
         });
         let mut all: Vec<_> = inherited.copied().chain(own).map(ExportId::as_ancestor).collect();
         all.split_off(all.len().saturating_sub(ANCESTORS_MAX))
+    }
+
+    /// Notes ids that only another continuation of the log can have given out.
+    pub fn skip_checkpoints(&mut self, ids: Range<u64>) {
+        let skipped = &mut self.skipped_checkpoints;
+        match skipped.last_mut() {
+            Some(last) if last.end == ids.start => last.end = ids.end,
+            _ => skipped.push(ids),
+        }
+        if skipped.len() > SKIPS_MAX {
+            skipped[0].start = skipped.remove(0).start;
+        }
     }
 
     /// Goes on from the state `last` as another run, whose exports outrank those up to there, but do

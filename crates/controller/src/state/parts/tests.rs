@@ -108,7 +108,7 @@ fn a_script_has_a_state_only_while_the_submitted_driver_has_the_job() {
 fn drivers_are_numbered_across_a_retry_and_in_a_new_series_after_a_recovery() {
     let mut drivers = Drivers::default();
     drivers.open(RetryKey(9), StatementId(0), false);
-    let first = drivers.newest;
+    let first = drivers.newest.clone();
     let mut drivers = drivers.closed();
     drivers.open(RetryKey(1), StatementId(0), false);
     assert!(drivers.newest.series == first.series && drivers.newest.number > first.number);
