@@ -17,6 +17,7 @@ A dial takes three round trips and was given 2 s, so beyond 330 ms each way no e
 
 With 600 ms each way on real processes, and the leader killed, a request was accepted within the 60 s in three runs of three, on a host with a load of 40 to 220.
 `testing/audit/distant_controllers.py` is that test. In 16 later runs, up to eight at once with a load of 20 to 30, two missed the 60 s. In one no controller led; in the other a request had taken effect although its command failed, so its repeats were refused. Of the eight that were timed, three were answered after about 30 s, and four after over 41 s. So the wait is narrowed, and not gone.
+That request's exit code was not noted. In three more runs, eight clients gave each request a name of its own: none of the 49 that exited with 3 had taken effect, and the 19 failed ones that had all exited with 4, which says that the outcome is unknown.
 A test of whole elections in one process passed too, but took 68 s at 400 and 600 ms, so the unit test only asks that a far member is reached.
 Longer delays were not tried. From 1 s each way, a request on an open connection outlasts its 2 s.
 

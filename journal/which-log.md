@@ -39,3 +39,8 @@ Every node stores the group that it last accepted, and objects to any other that
 - Controllers on empty folders that hear from no node begin a log, since a new cluster looks the same. They may accept requests until a node returns.
 - Most controllers of a given-up log, with their witnesses, lead while they are cut off from the whole recovered cluster. To them that is the loss of a minority, which they must survive.
 - A recovered log that knows a job deletes the lost history's packs of that job once it begins a checkpoint of its own.
+
+## A vote that is not synced at once
+
+`save_vote` does not wait for the disk when a controller only learns who won a term in which it has already voted. A reviewer (a model) noted that openraft asks it to.
+By reading, no promise rests on that write. The term and the vote cast in it are on disk, and the write is queued before any entry that the controller acknowledges. It was left as it is, since waiting would silence a new leader for a sync.
