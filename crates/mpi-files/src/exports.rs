@@ -7,15 +7,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::symlink;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
+use crate::Mailbox;
 use crate::store::{Period, Store, entries, is_there, make_folder, number_for, sync, unless};
 
 /// An attempt's number has its job's generation above this many bits.
 const ATTEMPT_BITS: u32 = u32::BITS;
 
+/// How many jobs entered the store before that of this attempt.
 pub fn generation_of(attempt: u64) -> u64 {
     attempt >> ATTEMPT_BITS
 }
@@ -23,6 +25,16 @@ pub fn generation_of(attempt: u64) -> u64 {
 /// Enters `job` in the store of the job `first`, from which it descends, or else makes its own.
 /// Nothing else makes one, so a process that wakes after the job has ended can change no file.
 pub fn prepare(working_directory: &Path, first: u64, job: u64) -> Result<()> {
+    enter(working_directory, first, job, |_| Ok(())).map(drop)
+}
+
+/// The same, and returns the store. That is first given to `if_new`, unless it knows the job.
+pub(crate) fn enter(
+    working_directory: &Path,
+    first: u64,
+    job: u64,
+    if_new: impl Fn(&Path) -> Result<()>,
+) -> Result<PathBuf> {
     let root = Store::find(working_directory, first, 0)?.root;
     if job == first {
         make_folder(&root)?;
@@ -37,12 +49,15 @@ pub fn prepare(working_directory: &Path, first: u64, job: u64) -> Result<()> {
         root.display()
     );
     for place in (0_u32..).map(|generation| root.join(format!("job-{generation}"))) {
-        unless(ErrorKind::AlreadyExists, symlink(job.to_string(), &place))?;
+        if !is_there(&place) {
+            if_new(&root)?;
+            unless(ErrorKind::AlreadyExists, symlink(job.to_string(), &place))?;
+        }
         if place.read_link()? == job.to_string() {
             break;
         }
     }
-    Ok(root.ancestors().take(2).try_for_each(sync)?)
+    Ok(root.ancestors().take(2).try_for_each(sync).map(|()| root)?)
 }
 
 /// The store's number for the first attempt of a job that has been [prepared](prepare).
@@ -65,12 +80,39 @@ pub fn number_attempt(
     attempt: u32,
     is_current: impl Fn() -> bool,
 ) -> Result<u64> {
+    number(working_directory, [first, job], attempt, is_current, false)
+}
+
+/// The same, for an attempt that is about to roll back. A cluster whose folders were put back from a
+/// copy numbers its attempts as it has before, so this gives a new number if the listed one has served.
+pub fn number_rollback(
+    working_directory: &Path,
+    first: u64,
+    job: u64,
+    attempt: u32,
+    is_current: impl Fn() -> bool,
+) -> Result<u64> {
+    number(working_directory, [first, job], attempt, is_current, true)
+}
+
+fn number(
+    working_directory: &Path,
+    [first, job]: [u64; 2],
+    attempt: u32,
+    is_current: impl Fn() -> bool,
+    must_be_unused: bool,
+) -> Result<u64> {
     let base = first_attempt(working_directory, first, job)?;
     let store = Store::find(working_directory, first, base)?;
-    let mut least = base;
+    let used = store.latest_attempt()?;
+    let used = used.filter(|&it| must_be_unused && generation_of(it) == generation_of(base));
+    let (mut least, mut found) = (base, None);
     loop {
         let place = store.root.join(format!("attempt-{least}"));
         if !is_there(&place) {
+            if let Some(number) = found.filter(|_| found > used) {
+                return Ok(number);
+            }
             ensure!(is_current(), store.why_closed());
             unless(ErrorKind::AlreadyExists, symlink(attempt.to_string(), &place))?;
             sync(&store.root)?;
@@ -78,7 +120,7 @@ pub fn number_attempt(
         let listed: u32 = place.read_link()?.to_string_lossy().parse()?;
         let number = least.max(base + u64::from(listed));
         if listed == attempt {
-            return Ok(number);
+            found = Some(number);
         }
         least = number + 1;
     }
@@ -97,10 +139,16 @@ pub fn note_needs(
     let root = Store::find(working_directory, first, attempt)?.root;
     let exports = exports.iter().map(|it| ("export", number_for(it.0.as_ref()), it.1));
     let saved = saved.map(|epoch| ("saved", generation_of(attempt), epoch));
-    Ok(exports.chain(saved).try_for_each(|(kind, key, epoch)| mark(&root, kind, key, epoch))?)
+    for folder in Mailbox::find_open(&root, job)?.iter().chain([&root]) {
+        exports
+            .clone()
+            .chain(saved)
+            .try_for_each(|(kind, key, epoch)| mark(folder, kind, key, epoch))?;
+    }
+    Ok(())
 }
 
-fn mark(root: &Path, kind: &str, key: u64, epoch: u64) -> io::Result<()> {
+pub(crate) fn mark(root: &Path, kind: &str, key: u64, epoch: u64) -> io::Result<()> {
     unless(ErrorKind::AlreadyExists, symlink("-", root.join(format!("{kind}-{key}-{epoch}"))))?;
     sync(root)
 }
@@ -131,6 +179,26 @@ pub fn note_resume(store: &Store, epoch: u64) -> io::Result<()> {
     mark(&store.gated(&store.root), "resumed", generation_of(store.attempt), epoch)
 }
 
+/// Notes that this attempt is about to undo all from `epoch` on. After a recovery from an older log,
+/// that may be more than the job had released.
+pub fn note_rollback(store: &Store, epoch: u64) -> io::Result<()> {
+    let root = store.gated(&store.root);
+    for ([generation, saved, _], place) in entries(&root, "saved")? {
+        if generation == generation_of(store.attempt) && saved > epoch {
+            unless(ErrorKind::NotFound, fs::remove_file(place))?;
+        }
+    }
+    mark(&root, "undone", store.attempt, epoch)
+}
+
+/// Whether an earlier job may have exported this period's epoch after its driver last looked.
+pub fn may_be_exported(store: &Store, period: Period) -> io::Result<bool> {
+    let Some(generation) = period.attempt.map(generation_of) else { return Ok(false) };
+    Ok(generation < generation_of(store.attempt)
+        && period.epoch > 0
+        && latest_marks(store, "saved")?.get(&generation) <= Some(&period.epoch))
+}
+
 /// Fails if the files no longer descend from those that `attempt` had at `epoch`.
 pub fn check_descent(working_directory: &Path, first: u64, attempt: u64, epoch: u64) -> Result<()> {
     let root = Store::find(working_directory, first, attempt)?.root;
@@ -139,6 +207,13 @@ pub fn check_descent(working_directory: &Path, first: u64, attempt: u64, epoch: 
             generation <= generation_of(attempt) || from >= epoch,
             "a resume from iteration {from} has undone files that this export needs; resume from \
              that one's export, or from a later job's"
+        );
+    }
+    for ([by, from, _], _) in entries(&root, "undone")? {
+        ensure!(
+            by <= attempt || from >= epoch,
+            "the job has since gone back to iteration {from}, as after a recovery, which undid files \
+             that this checkpoint needs; resume from an export of before then, or from a newer one"
         );
     }
     Ok(())

@@ -2,42 +2,29 @@
 
 from __future__ import annotations
 
-from collections.abc import Collection, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from copy import copy
-from dataclasses import dataclass, field
-from typing import Any
+from dataclasses import dataclass, field, replace
+from itertools import product
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from stencil._io import auxiliary
+from stencil._io import auxiliary, orders
 from stencil._io.auxiliary import Landmark
-from stencil._io.cf import Attributes
 from stencil._io.coordinates import (
-    as_depths,
-    ascends,
-    geographic_kind,
-    is_text,
     match,
-    nearest,
-    permutation,
-    runs_down,
 )
 from stencil._io.labels import Coordinate, Labels, attrs_of
+from stencil._io.matching import KnownAxes, Match, are_transposed
 from stencil.errors import BadInput
 from stencil.task import Array
 
 
 @dataclass(frozen=True, eq=False)
-class Alignment:
+class Alignment(Match):
     """How to rearrange an array to suit a field."""
-
-    dims: tuple[str, ...]
-    """The names of the field's axes."""
-    order: tuple[int, ...]
-    """For each of them, the array's axis."""
-    picks: tuple[Array | None, ...]
-    """For each of them, the array's index of each item, unless they are in order."""
 
     def take(
         self, array: Any, box: tuple[slice, ...] = (), fixed: Sequence[tuple[int, int]] = ()
@@ -62,23 +49,46 @@ class Alignment:
         return part
 
 
+class Assumption(NamedTuple):
+    """Labels that weights or an output take a grid to have, in the grid's order.
+
+    They give the grid no names or coordinates. But its arrays are put in their order, and whatever
+    it learns later must agree with them, just as if it had known that first.
+    """
+
+    labels: Labels
+    what: str
+    dims: tuple[str, ...] = ()
+    """The field's names for those axes, unless they are the grid's."""
+    is_binding: bool = False
+    """Whether the grid must lie at these places. An output's may be in any other measure."""
+    is_centred: bool = False
+    """Whether it must lie exactly there, and not be staggered from them."""
+    is_guide: bool = True
+    """Whether arrays are put in its order. Names that were only made up are no reason for that."""
+
+
 @dataclass(eq=False)
-class Axes:
+class Axes(KnownAxes):
     """What is known of a grid's axes. The first labelled array supplies what was not declared."""
 
-    count: int
-    dims: tuple[str, ...] = ()
-    extra_dims: list[str] = field(default_factory=list)
-    """The names of its fields' further axes, in order of appearance."""
-    coords: dict[str, Array] = field(default_factory=dict)
-    attrs: dict[str, Mapping[str, Any]] = field(default_factory=dict)
-    """Those of the coordinates."""
-    seen: dict[tuple[str, str, int], Array | None] = field(default_factory=dict)
-    """The coordinates of the first array that was laid along an axis, in the grid's order, by the
-    axis's name, the array's name for it, and its length. They may be those of staggered points, so
-    they label nothing, but later arrays must agree with them."""
-    landmarks: list[Landmark] = field(default_factory=list)
-    """The first coordinate of each name that was laid along any axes, auxiliary ones included."""
+    assumed: list[Assumption] = field(default_factory=list)
+    partners: list[Axes] = field(default_factory=list)
+    """Those of the other grids with which launches have let it exchange data by position."""
+    shared_levels: set[str] = field(default_factory=set)
+    """The further axes that the fields of several grids had in those launches."""
+    is_centred: bool = False
+    """Whether arrays must lie at its very points, and may not be staggered from them."""
+    _orders: dict[tuple[Any, ...], str] = field(default_factory=dict)
+
+    def __getstate__(self) -> dict[str, Any]:
+        # A kernel captures it if only workers see a file, and a rerun is compared by that.
+        unused = {"partners", "shared_levels", "_orders"}
+        unused |= {name for name in ("assumed", "is_centred") if not vars(self)[name]}
+        return {name: it for name, it in vars(self).items() if name not in unused}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(vars(Axes(0)) | state)
 
     @staticmethod
     def declared(shape: tuple[int, ...], dims: Sequence[str], coords: Mapping[str, Any]) -> Axes:
@@ -114,6 +124,7 @@ class Axes:
                 self.attrs[name] = attrs_of(values)
                 added = Coordinate.along(name, known, self.attrs[name])
                 self.landmarks.append(Landmark.of(added, {name: name}, self._splits, {}, keep=True))
+                self._check_agreement(f"the coordinate `{name}`")
 
     def align(
         self,
@@ -126,288 +137,166 @@ class Axes:
 
         The caller gives coordinates of its own to the `relabelled` axes.
         """
-        if len(labels.dims) < self.count or (own_dims and len(own_dims) != len(labels.dims)):
-            raise BadInput(f"{what} has the axes {labels.dims}, which do not suit its shape")
-        dims = own_dims or self._first_dims(labels)
-        order = self._order(dims, labels, what)
-        pairs = [(dim, labels.dims[axis]) for dim, axis in zip(dims, order, strict=True)]
-        found = {it[0]: self._pick(*it, labels, what, it[0] in relabelled) for it in pairs}
-        turns = {dim: pick for dim, pick in found.items() if pick is not None}
-        settled = [ours for ours, theirs in pairs if theirs in labels.coords and self._known(ours)]
-        self.dims = self.dims or dims[: self.count]
-        names = {theirs: ours for ours, theirs in pairs}
-        auxiliary.orient(self.landmarks, labels.every, names, self._splits, turns, settled, what)
-        picks = tuple(map(turns.get, dims))
-        self.add_dims(dims)
-        for (ours, theirs), pick in zip(pairs, picks, strict=True):
-            if (given := labels.coords.get(theirs)) is None:
-                self.seen.setdefault((ours, theirs, 0), None)
-                continue
-            given = given.copy() if pick is None else given[pick]
-            self.seen.setdefault((ours, theirs, given.size), given)
-            if ours == theirs:
-                self.coords.setdefault(ours, given)
-                self.attrs.setdefault(ours, labels.attrs.get(ours, {}))
-        return Alignment(dims, order, picks)
+        known, guided = self._extent, self._guided(labels, own_dims, what, relabelled)
+        if self.is_centred:
+            self._check_centred(labels, guided, what)
+        if not self.dims:
+            guided = replace(guided, dims=own_dims or tuple(labels.dims[it] for it in guided.order))
+        self._learn(labels, guided)
+        if self._extent != known:
+            self._check_agreement(what)
+        return guided
 
-    def staggered_dims(self, labels: Labels, faces: Collection[int]) -> tuple[str, ...]:
-        """Names the axes of a field with `faces` after its first labelled array, if that can be."""
-        if not (faces and self.dims):
-            return ()
-        split = [dim + "_face" * (axis in faces) for axis, dim in enumerate(self.dims)]
-        rest = [it for it in labels.dims if not any(_is_variant(dim, it) for dim in self.dims)]
-        if len(split) + len(rest) != len(labels.dims):
-            rest = list(self._first_dims(labels)[self.count :])
-        return (*split, *rest)
+    def assume(self, assumption: Assumption) -> None:
+        """Fails if its labels would transpose or flip the data, and otherwise remembers them."""
+        if why := self._with_assumed()._objection(assumption):
+            raise BadInput(why)
+        self.assumed.append(assumption)
 
-    def add_dims(self, dims: Sequence[str]) -> None:
-        """Notes the names of a field's axes."""
-        self.extra_dims += [dim for dim in dims if dim not in (*self.dims, *self.extra_dims)]
+    def fit(self, labels: Labels, what: str, is_centred: bool) -> Alignment:
+        """Matches the cells of some weights to the grid, which is then bound to their places."""
+        alignment = self._guided(labels, self.dims, what, ())
+        laid = labels.rearranged(alignment.order, alignment.picks)
+        if why := self._objection(assumption := Assumption(laid, what, (), True, is_centred)):
+            raise BadInput(why)
+        self.assumed.append(assumption)
+        return alignment
 
-    def align_tiles(self, labels: Labels, array: Array) -> Array:
-        """Puts an array that has an item for each tile into the grid's order."""
-        order = self._order(self.dims, labels, "the mask")
-        array = array.transpose(order)
-        for axis, dim in enumerate(self.dims):
-            if self._is_reordered(dim, labels.coords.get(labels.dims[order[axis]])):
-                array = np.flip(array, axis)
-        return array
+    def join(self, other: Axes, levels: Collection[str]) -> None:
+        """Notes that a launch takes the fields of both grids, which do not `conflict`."""
+        group = dict.fromkeys([self, other, *self.partners, *other.partners])
+        shared = {*levels, *self.shared_levels, *other.shared_levels}
+        for each in group:
+            each.shared_levels = shared
+            each.partners = [it for it in group if it is not each]
 
-    def record_axis(
-        self, labels: Labels, own_dims: tuple[str, ...], fitting: Sequence[int], what: str
-    ) -> int:
-        """The axis of an array that a field with `own_dims` lacks. Without one of the `fitting`
-        axes, the array has the field's lengths."""
-        own = self._matches(own_dims or self.dims, labels)
-        others = [axis for axis in range(len(labels.dims)) if axis not in own]
-        others = [axis for axis in others if axis in fitting] or others
-        timed = [axis for axis in others if "time" in labels.dims[axis].lower()]
-        levels = {self._find(dim, labels) for dim in self.extra_dims}
-        unknown = [axis for axis in others if axis not in levels]
-        if not timed and unknown and others[0] in levels and others[0] in fitting:
-            first, second = labels.dims[others[0]], labels.dims[unknown[0]]
+    def take_levels(self, other: Axes, dims: Collection[str]) -> None:
+        """Learns what another grid knows of some axes that are not split."""
+        known = self._extent
+        self.add_dims([*dims])
+        for dim in (it for it in dims if it in other.coords and it not in self.coords):
+            self.coords[dim], self.attrs[dim] = other.coords[dim], other.attrs[dim]
+        self.seen |= {key: it for key, it in other.seen.items() if key[0] in dims}
+        along = (it for it in other.landmarks if {*it.dims} <= {*dims})
+        self.landmarks += [it for it in along if not any(map(it.is_same, self.landmarks))]
+        if self._extent != known:
+            self._check_agreement(f"an array along {[*dims]}")
+
+    @property
+    def _extent(self) -> tuple[int, ...]:
+        """It changes whenever the grid learns something."""
+        return tuple(map(len, (self.dims, self.coords, self.seen, self.landmarks, self.assumed)))
+
+    def _guided(
+        self, labels: Labels, own_dims: tuple[str, ...], what: str, relabelled: Collection[str]
+    ) -> Alignment:
+        """Matches an array to what is known, and to what is assumed and can be compared."""
+        guide = self._with_assumed(lambda it: it.is_binding)
+        alignment = guide._match(labels, own_dims, what, relabelled)
+        for each in (it for it in self.assumed if it.is_guide and not it.is_binding):
+            with suppress(BadInput):
+                alignment = (further := guide._with(each))._match(
+                    labels, own_dims, what, relabelled
+                )
+                guide = further
+        return Alignment(**vars(alignment))
+
+    def _with(self, assumption: Assumption) -> Axes:
+        """A copy that has learnt the assumed labels. Fails if they cannot be compared."""
+        axes = type(self)(**{name: copy(value) for name, value in vars(self).items()})
+        labels, dims = assumption.labels, self._dims_for(assumption)
+        axes._learn(labels, self._match(labels, dims, assumption.what, (), True), is_own=False)
+        return axes
+
+    def _dims_for(self, assumption: Assumption) -> tuple[str, ...]:
+        named = assumption.labels.dims
+        return assumption.dims or (*self.dims, *named[len(self.dims) :])
+
+    def _with_assumed(self, counts: Callable[[Assumption], bool] = lambda it: it.is_guide) -> Axes:
+        axes = self
+        for each in filter(counts, self.assumed):
+            with suppress(BadInput):
+                axes = axes._with(each)
+        return axes
+
+    def _objection(self, assumption: Assumption) -> str | None:
+        """Why the grid cannot have the assumed labels, if it cannot."""
+        labels, what = assumption.labels, assumption.what
+        dims = self._dims_for(assumption)
+        transposed = f"the grid's axes are {dims}, so dims cannot be {labels.dims}"
+        if are_transposed(labels.dims, dims):
+            return transposed
+        try:
+            alignment = self._match(labels, dims, what, (), may_stagger=True)
+            if assumption.is_centred:
+                self._check_centred(labels, alignment, what)
+        except BadInput as error:
+            return str(error) if assumption.is_binding else None
+        if alignment.is_in_order or not assumption.is_guide:
+            return None
+        for axis, pick in zip(alignment.order, alignment.picks, strict=True):
+            if pick is not None:
+                name = labels.dims[axis]
+                return f"`{name}` is in another order on the grid; give it in that order"
+        return transposed
+
+    def _check_agreement(self, what: str) -> None:
+        """Fails if what the grid has just learnt from `what` belies an earlier declaration."""
+        for each in self.assumed:
+            if why := self._objection(each):
+                raise BadInput(f"{what} does not match {each.what}, for which {why}")
+        for why in filter(None, (self._difference(it, self.shared_levels) for it in self.partners)):
             raise BadInput(
-                f"the records of {what} could lie along `{first}` or `{second}`; give the field "
-                "the file's names for its own axes, with grid.field(..., dims=...)"
+                f"with {what}, two grids that have shared a launch would {why}; declare the grids "
+                "with their dims and coords in one order"
             )
-        return (timed or unknown or others or [0])[0]
 
-    def check_output(self, labels: Labels) -> None:
-        """Fails if an output's labels would transpose or flip the data."""
-        for ours, theirs in zip(self.dims, labels.dims, strict=False):
-            if theirs != ours and theirs in self.dims:
-                raise BadInput(f"the grid's axes are {self.dims}, so dims cannot be {labels.dims}")
-            given = labels.coords.get(theirs)
-            known, is_longitude = self._known(ours), self._is_longitude(ours)
-            if given is not None and known and nearest(known[0], given, is_longitude):
-                raise BadInput(f"`{theirs}` is in another order on the grid; give it in that order")
-
-    def default_dims(self) -> Sequence[str]:
-        """The names of the axes, or the usual ones if they have none."""
-        return self.dims or tuple("uvwzyx"[-self.count :])
-
-    def coordinates(
-        self, lengths: Mapping[str, int]
-    ) -> dict[str, tuple[tuple[str, ...], Array, Attributes]]:
-        """By name, the axes, values and attributes of the coordinates that suit a field.
-
-        If an axis has no coordinates of its own name, those of the first array that was laid along
-        it are given under that array's name for them.
-        """
-        found: dict[str, tuple[tuple[str, ...], Array, Attributes]] = {
-            dim: ((dim,), self.coords[dim], self.attrs[dim])
-            for dim, length in lengths.items()
-            if np.shape(self.coords.get(dim, ())) == (length,) and length
-        }
-        labelled = {*found}
-        for it in self.landmarks:
-            fits = it.is_whole and it.shape == tuple(map(lengths.get, it.dims))
-            if fits and it.name not in lengths and (it.is_auxiliary or it.dims[0] not in labelled):
-                found.setdefault(it.name, (it.dims, it.values, it.attrs))
-                labelled.update(() if it.is_auxiliary else it.dims)
-        return found
+    def _check_centred(self, labels: Labels, alignment: Match, what: str) -> None:
+        bare = Axes(self.count, self.dims)
+        bare._learn(labels, alignment, keep=False)
+        pairs = (self.landmarks, bare.landmarks), (bare.landmarks, self.landmarks)
+        # Either side may also have nominal coordinates, or those of other points.
+        if found := auxiliary.off_centre(*pairs[self.is_centred]):
+            raise BadInput(
+                f"the {found.kind}s of {what} lie between those of the "
+                + ("weights' source" if self.is_centred else "grid's cells")
+                + ", so it does not match; make the weights for these points, "
+                + ("" if self.is_centred else "give a staggered field in place of the grid, ")
+                + "or go by position with align=False"
+            )
 
     def order_along(self, dim: str) -> str:
         """How the coordinates along an axis run, in words. Mending their values keeps that."""
-        known = [it for it in self._known(dim) if it.size > 1 and it.dtype.kind in "iuf"]
-        if not known or np.array_equal(known[0], np.arange(known[0].size)):
-            return ""
-        values = known[0][np.isfinite(known[0])].astype(float)
-        is_longitude = dim.lower().startswith("lon") and np.all(abs(values) <= 720)
-        if is_longitude:
-            values = np.unwrap(values, period=360)
-        elif dim not in self._splits and np.all(values <= 0):
-            # Depth may be counted in either direction.
-            values = -values
-        if not values.size or values[0] == values[-1]:
-            return ""
-        order = "ascending" if ascends(values) else "descending"
-        is_global = is_longitude and np.isfinite(known[0][0]) and np.ptp(values) >= 270
-        return f"{order} with its seam near {values[0]:.0f} degrees" if is_global else order
+        if (key := (dim, *self._extent)) not in self._orders:
+            axes = self._with_assumed()
+            known = self._known(dim) or axes._known(dim)
+            self._orders[key] = orders.describe(dim, self._splits.get(dim), known, axes.landmarks)
+        return self._orders[key]
 
-    def conflict(self, other: Axes) -> str | None:
-        """What the labels show if one index means different places on the two grids."""
-        if _are_transposed(self.dims, other.dims):
-            return f"have the axes {self.dims} and {other.dims}"
-        for dim in self.dims:
-            names = [it for it in other.dims if _is_variant(dim, it)]
-            theirs = other._known(names[0] if len(names) == 1 else dim)
-            if theirs and self._is_reordered(dim, theirs[0]):
-                return f"have `{dim}` in different orders"
-        if name := auxiliary.disagree(self.landmarks, other.landmarks if other is not self else []):
-            return f"have `{name}` in different orders"
+    def conflict(self, other: Axes, levels: Collection[str]) -> str | None:
+        """What the labels show if one index means different places on the two grids, or on these
+        further axes of their fields."""
+        shared = {*levels, *self.shared_levels, *other.shared_levels}
+        pairs = product([self, *self.partners], [other, *other.partners])
+        return next(filter(None, (one._difference(two, shared) for one, two in pairs)), None)
+
+    def match_levels(self, dims: Sequence[str], levels: Labels, what: str) -> Alignment | None:
+        """How to rearrange another grid's `levels` to suit these further axes, unless they are in
+        order or in another measure."""
+        split = self.dims or tuple(f"(dim_{it})" for it in range(self.count))
+        labels = levels._replace(dims=(*split, *levels.dims))
+        with suppress(BadInput):
+            found = self._guided(labels, own := self.dims and (*split, *dims), what, ())
+            self.assume(Assumption(labels.rearranged(found.order, found.picks), what, own))
+            order = tuple(it - self.count for it in found.order[self.count :])
+            return None if found.is_in_order else Alignment((), order, found.picks[self.count :])
         return None
 
-    def _first_dims(self, labels: Labels) -> tuple[str, ...]:
-        """Names the axes of a field that is given its first labelled array."""
-        if not self.dims:
-            return labels.dims
-        taken = [self._find(dim, labels) for dim in self.dims]
-        rest = [dim for axis, dim in enumerate(labels.dims) if axis not in taken]
-        strangers = [dim for dim in rest if dim not in self.extra_dims]
-        extra = [dim for dim in self.extra_dims if dim in rest] + strangers[taken.count(None) :]
-        return (*self.dims, *extra)[: len(labels.dims)]
-
-    def _known(self, dim: str) -> list[Array]:
-        """All coordinates that have been laid along an axis, with its own first. The cells and the
-        faces of one of the grid's axes count as one."""
-        split = self._splits.get(dim)
-        names = (dim,) if split is None else (dim, split, f"{split}_face")
-        seen = (it for (ours, *_), it in self.seen.items() if ours in names and it is not None)
-        return [*(self.coords[name] for name in names if name in self.coords), *seen]
-
-    @property
-    def _splits(self) -> dict[str, str]:
-        """The grid's axes, by the names of their cells and of their faces."""
-        return {f"{it}_face": it for it in self.dims} | {it: it for it in self.dims}
-
-    def _along(self, dim: str) -> list[Landmark]:
-        """The coordinates that were laid along only this axis."""
-        return [it for it in self.landmarks if it.axes == (self._splits.get(dim, dim),)]
-
-    def _is_longitude(self, dim: str) -> bool:
-        kinds = [it.kind for it in self._along(dim) if not it.is_auxiliary]
-        return "longitude" in (geographic_kind(dim, {}), *kinds)
-
-    def _is_reordered(self, dim: str, given: Array | None) -> bool:
-        """Whether these coordinates are in another order than those known along an axis."""
-        if given is None or given.size < 2:
-            return False
-        known = [each for each in self._known(dim) if each.size > 1]
-        for each in known:
-            if (picks := nearest(each, given, self._is_longitude(dim))) is not None:
-                return bool(picks)
-        # Levels that share no values may be different measures, such as height and pressure.
-        return bool(known and dim in self._splits) and ascends(known[0]) != ascends(given)
-
-    def _find(self, dim: str, labels: Labels) -> int | None:
-        """The array's axis with this name. Failing that, its only unknown one that has a name or
-        coordinates which an earlier array had along `dim`."""
-        if dim in labels.dims:
-            return labels.dims.index(dim)
-        named = (*self.dims, *self.extra_dims)
-        unknown = [(axis, name) for axis, name in enumerate(labels.dims) if name not in named]
-        # Names such as `dim_0` are made up for each array.
-        aliases = [it for ours, it, _ in self.seen if ours == dim and "dim_" not in it]
-        same = [axis for axis, name in unknown if name in aliases and dim in self._splits]
-        alike = [
-            axis
-            for axis, name in unknown
-            if permutation(self.coords.get(dim), labels.coords.get(name)) is not None
-        ]
-        return next((axes[0] for axes in (alike, same) if len(axes) == 1), None)
-
-    def _matches(self, dims: tuple[str, ...], labels: Labels) -> list[int | None]:
-        """For each of `dims`, the array's axis that its labels show to be the same, if any."""
-        found = [self._find(dim, labels) for dim in dims]
-        found = [axis if found.count(axis) == 1 else None for axis in found]
-        for at, dim in enumerate(dims):
-            alike = [axis for axis, name in enumerate(labels.dims) if _is_variant(dim, name)]
-            if found[at] is None and len(alike) == 1 and alike[0] not in found:
-                found[at] = alike[0]
-        return found
-
-    def _order(self, dims: tuple[str, ...], labels: Labels, what: str) -> tuple[int, ...]:
-        """Axes that match nothing, such as staggered ones, fill the gaps in their own order."""
-        found = self._matches(dims, labels)
-        spare = [axis for axis in range(len(dims)) if axis not in found]
-        is_lacking = any(
-            at is None and dim in self.dims for at, dim in zip(found, dims, strict=True)
-        )
-        if is_lacking and any(labels.dims[at] in self.extra_dims for at in spare):
-            raise BadInput(
-                f"{what} has the axes {labels.dims}, but the grid's are {self.dims}; rename "
-                "them, or name the grid's with job.grid(..., dims=...)"
-            )
-        return tuple(spare.pop(0) if axis is None else axis for axis in found)
-
-    def _pick(
-        self, ours: str, theirs: str, labels: Labels, what: str, is_relabelled: bool
-    ) -> Array | None:
-        """The array's index of each item along the axis `ours`, unless they are in order."""
-        if (given := labels.coords.get(theirs)) is None:
+    def _difference(self, other: Axes, levels: Collection[str]) -> str | None:
+        if other is self:
             return None
-        is_split, own = ours in self._splits, self.coords.get(ours)
-        if own is not None and own.shape != given.shape:
-            own = None
-        # An array of any other length is refused for its shape, or has levels of its own.
-        known = [it for it in self._known(ours) if abs(it.size - given.size) <= is_split]
-        if not known:
-            return None
-        attrs = labels.attrs.get(theirs, {})
-        is_longitude = self._is_longitude(ours)
-        # Levels may be counted upwards or downwards from the surface.
-        measure = np.asarray if is_split else as_depths
-        if ours == theirs and own is not None:
-            picks = permutation(own, given, is_longitude)
-        else:
-            found = (permutation(measure(each), measure(given)) for each in known)
-            picks = next((it for it in found if it is not None), None)
-            if picks is None:
-                picks = nearest(measure(known[0]), measure(given), is_longitude)
-        if picks is not None:
-            return np.array(picks) if picks else None
-        if not is_split and (own is None or (is_relabelled and ours != theirs)):
-            # No label comes from these levels, so it is enough that arrays run the same way.
-            earlier = self.seen.get((ours, theirs, given.size))
-            if self._runs_alike(ours, given, attrs, earlier, given if is_relabelled else known[0]):
-                return None
-        raise BadInput(
-            f"`{theirs}` of {what} runs from {given[0]} to {given[-1]}, and does not match the "
-            f"grid's `{ours}`, from {known[0][0]} to {known[0][-1]}"
-            + ", even with turns of 360 degrees"
-            * is_longitude
-            + "; reorder or interpolate it, or go by position with the array's .values or with "
-            "read(..., align=False)"
-        )
-
-    def _runs_alike(
-        self, dim: str, given: Array, attrs: Attributes, namesake: Array | None, first: Array
-    ) -> bool:
-        """Whether levels that share no values with the known ones run the same way.
-
-        Height and pressure grow in opposite directions, so what they measure outranks their values.
-        """
-        if namesake is None:
-            known = (runs_down(it.values, it.attrs) for it in self._along(dim))
-            ours, theirs = (
-                next((it for it in known if it is not None), None),
-                runs_down(given, attrs),
-            )
-            if ours is not None and theirs is not None:
-                return ours == theirs
-        earlier = first if namesake is None else namesake
-        if is_text(earlier) or is_text(given):
-            return earlier is given
-        return ascends(as_depths(earlier)) == ascends(as_depths(given))
-
-
-def _are_transposed(first: Sequence[str], second: Sequence[str]) -> bool:
-    """Whether a name stands for different axes in the two."""
-    return any(dim in second and second.index(dim) != axis for axis, dim in enumerate(first))
-
-
-def _is_variant(first: str, second: str) -> bool:
-    """Whether two names are like `lat` and `Latitude`, or `x` and `x_u`."""
-    short, long = sorted((first.lower(), second.lower()), key=len)
-    return long.startswith(short) and (len(short) > 1 or len(long) <= 2 or long[1] == "_")
+        ours, theirs = self._with_assumed(), other._with_assumed()
+        for dim in sorted({*levels} - ours._splits.keys()):
+            if ours._is_reordered(dim, next(iter(theirs._known(dim)), None)):
+                return f"have `{dim}` in different orders"
+        return ours._known_difference(theirs)
