@@ -1,22 +1,25 @@
 //! Answers the calls of one thread's tasks, and judges each task as it ends.
 #![allow(unsafe_code)]
 
+use std::collections::BTreeSet;
 use std::mem::take;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
+use stencil_forensics::tripwire;
 use stencil_model::files::Lineage;
-use stencil_model::{KernelError, Schema};
+use stencil_model::{KernelError, PartitionId, Schema};
 use stencil_paths::{Access, Answer, Call, Notice};
 
+use super::copy::is_writable;
 use super::fence::AttemptCheck;
 use super::kept::KeptFiles;
 use super::ledger::{Context, JobFiles, Ledger, Noted};
 use super::overlay::{Originals, Overlay};
 use super::programs::Programs;
-use super::refusal::as_refusal;
+use super::refusal::naming;
 use super::repeat::Repeat;
 use super::request::FileRequest;
 
@@ -54,6 +57,8 @@ pub struct Monitor {
     /// Whether anything has been heard since the last task was judged.
     has_news: bool,
     ledger: Ledger,
+    /// Those of its paths that are exempt. Changes there are undone, but are held to no rules.
+    exempt: BTreeSet<PathBuf>,
     set_up: Option<SetUp>,
     /// What the task's finished set-up calls have used.
     noted: Vec<Noted>,
@@ -89,7 +94,7 @@ impl Monitor {
         monitor: &Mutex<Self>,
         job: &Arc<JobFiles>,
         schema: &Schema,
-        lineage: Option<Lineage>,
+        lineage: Option<(Lineage, PartitionId)>,
         action: impl FnOnce() -> Result<T, KernelError>,
     ) -> Result<(T, Vec<Noted>), KernelError> {
         struct Scope<'a> {
@@ -107,6 +112,7 @@ impl Monitor {
             Scope { monitor, locked: None, was_paused: stencil_paths::set_paused(true) };
         let locked = scope.locked.insert(monitor.lock());
         locked.context.begin_task(job, lineage);
+        locked.context.restore_all().map_err(|refusal| refusal.to_string())?;
         locked.schema = Some(std::ptr::from_ref(schema).expose_provenance());
         let outcome = MutexGuard::unlocked(locked, action);
         if !take(&mut locked.has_news) {
@@ -119,25 +125,58 @@ impl Monitor {
         locked.finish(outcome)
     }
 
-    pub fn on_call(&mut self, &Call { access, ref path, .. }: &Call) -> Answer {
+    /// A read matters only if there may be something to put back first, or a private copy.
+    pub fn hears_exempt(&self, access: Access) -> bool {
+        let may_differ = self.context.is_replay() || self.muted.is_some() || self.context.is_lost();
+        self.schema.is_some() && self.set_up.is_none() && (access.is_change() || may_differ)
+    }
+
+    pub fn on_call(&mut self, &Call { access, ref path, is_exempt, .. }: &Call) -> Answer {
         self.has_news = true;
         let is_special = || path.metadata().is_ok_and(|it| !it.is_file() && !it.is_dir());
         if self.context.is_in_cache(path) || is_special() {
             return Answer::Proceed;
         }
+        if is_exempt {
+            // No note can be kept for such a file, and it is no reason to refuse the task.
+            if path.parent().is_some_and(|it| it.exists() && !is_writable(it)) {
+                return Answer::Proceed;
+            }
+            self.exempt.insert(path.clone());
+        }
         if access == Access::Append {
             self.context.add_log(path);
         }
         self.answer_unless_lost(access, path).unwrap_or_else(|error| {
-            self.refuse(as_refusal(&error).unwrap_or_else(|| {
-                format!(
-                    "`{}` cannot be copied or put back ({error}), as it must be for a task that may \
-                     run again; free some space on its disk, or use `job.output`",
-                    path.display()
-                )
-            }));
-            Answer::Deny(error.raw_os_error().unwrap_or(libc::EIO))
+            let number = error.raw_os_error().unwrap_or(libc::EIO);
+            self.refuse(naming(path, error).to_string());
+            Answer::Deny(number)
         })
+    }
+
+    /// Prepares for an addition to a log that is open already, or notes one that `is_made`. Returns
+    /// whether the task is lost, so that its lines must be dropped.
+    fn on_addition(&mut self, path: &Path, is_made: bool) -> bool {
+        // Between tasks, only a host that is ending writes.
+        if self.schema.is_none() || self.trial.is_some() || !self.context.is_log(path) {
+            return self.context.is_log_of_replaced(path);
+        }
+        let mut plain = self.context.without_undo();
+        let (ledger, context) = match &mut self.set_up {
+            Some(it) if it.occasion != Occasion::Launch => (it.ledger.as_mut(), &mut plain),
+            Some(it) => (it.ledger.as_mut(), &mut self.context),
+            None => (Some(&mut self.ledger), &mut self.context),
+        };
+        let noted = ledger.map_or(Ok(()), |ledger| match is_made {
+            true => ledger.note_addition(path, context),
+            false => ledger.note(Access::Append, path, context, None),
+        });
+        if let Err(error) = noted.and_then(|()| context.allow_change(Access::Append, path))
+            && !self.context.ask_if_lost()
+        {
+            self.refuse(naming(path, error).to_string());
+        }
+        self.context.is_lost() && self.context.retire_kernels()
     }
 
     fn answer_unless_lost(&mut self, access: Access, path: &Path) -> std::io::Result<Answer> {
@@ -151,9 +190,8 @@ impl Monitor {
         if self.has_unseen_changes && access == Access::Run {
             return Ok(Answer::Deny(libc::ECANCELED));
         }
-        // A kernel may keep a log open, and the later attempt's lines must reach the real one.
-        if access.is_change() && !self.context.retire_kernels() && access == Access::Append {
-            return self.lost.answer(Access::Look, path, None);
+        if access.is_change() {
+            self.context.retire_kernels();
         }
         self.lost.answer(access, path, None)
     }
@@ -203,6 +241,9 @@ impl Monitor {
 
     pub fn on_notice(&mut self, notice: Notice<'_>, pid: u32) -> bool {
         self.has_news = true;
+        if let Notice::Starting(_) | Notice::Child(_) = notice {
+            self.ledgers().for_each(|it| it.has_programs = true);
+        }
         match notice {
             Notice::Starting(program) => self.programs.expect(program),
             Notice::NotStarted(program) | Notice::Started(program) => self.programs.hear(program),
@@ -211,12 +252,21 @@ impl Monitor {
                 return postcard::from_bytes(bytes).is_ok_and(|it| self.on_request(it, pid));
             }
             Notice::Lost(path) => self.on_lost(path),
+            Notice::Adding(path) => return self.muted.is_none() && self.on_addition(path, false),
             _ if self.muted.is_some() => {}
+            Notice::Added { path, len, is_exact } => {
+                self.ledgers().for_each(|it| it.count_added(path, len, is_exact));
+            }
             Notice::Mapped(path) => self.mapped.push((pid, path.into())),
             Notice::Held(path) => self.on_held(path, false),
             Notice::HeldLog(path) => self.on_held(path, true),
         }
         true
+    }
+
+    /// The ledger in which calls are noted now, if any is.
+    fn ledgers(&mut self) -> impl Iterator<Item = &mut Ledger> {
+        self.set_up.as_mut().map_or(Some(&mut self.ledger), |it| it.ledger.as_mut()).into_iter()
     }
 
     fn on_request(&mut self, request: FileRequest, pid: u32) -> bool {
@@ -255,7 +305,7 @@ impl Monitor {
         }
         let reading = if path.is_dir() { Access::List } else { Access::Read };
         for access in [reading].into_iter().chain((!is_read_only).then_some(Access::Update)) {
-            self.on_call(&Call { access, path: path.clone(), pid });
+            self.on_call(&Call { access, path: path.clone(), pid, is_exempt: false });
         }
         if !path.is_symlink() {
             let entries = path.read_dir().into_iter().flatten().flatten();
@@ -273,6 +323,13 @@ impl Monitor {
     }
 
     fn on_held(&mut self, path: &Path, is_log: bool) {
+        if is_log && self.lost.real(path).is_some() && !self.context.retire_kernels() {
+            // The next attempt shares this kernel, whose lines would all go to the private file.
+            eprintln!(
+                "a task that was rolled back has kept a log open, so its worker starts again"
+            );
+            tripwire::send_anyway(libc::SIGKILL);
+        }
         let (ledger, repeat) = match &mut self.set_up {
             Some(it) => (it.ledger.as_mut(), it.repeat.as_ref()),
             None => (Some(&mut self.ledger), None),
@@ -281,8 +338,9 @@ impl Monitor {
         let is_rewritten = ledger.as_ref().is_some_and(|it| it.has_rewritten(path));
         let is_known = ledger.as_ref().is_some_and(|it| it.has_used(path));
         if is_log && !is_rewritten && privately_changed.is_none() {
-            let is_jobs = self.context.is_log(path);
-            ledger.filter(|_| is_jobs).into_iter().for_each(|it| it.note_addition(path));
+            self.on_addition(path, true);
+        } else if self.exempt.contains(path) {
+            // A library may keep its own files open.
         } else if is_known || privately_changed.is_some() || self.context.is_log(path) {
             self.held.get_or_insert(privately_changed.unwrap_or_else(|| path.into()));
         }
@@ -368,17 +426,23 @@ impl Monitor {
             );
         }
         for (pid, path) in take(&mut self.mapped) {
-            if self.ledger.has_rewritten(&path) && is_mapped(pid, &path) {
+            if self.ledger.has_rewritten(&path)
+                && !self.exempt.contains(&path)
+                && is_mapped(pid, &path)
+            {
                 self.held.get_or_insert(path);
             }
         }
         let of_programs = take(&mut self.programs).finish();
         let mut noted = take(&mut self.noted);
         noted.extend(take(&mut self.ledger).finish(&mut self.context));
+        self.context.take_unsynced().into_iter().for_each(|why| self.refuse(why));
         self.context.close_gates();
         (self.lost, self.has_unseen_changes) = Default::default();
         // A set-up call may choose a cache, and use it at once.
         noted.retain(|it| !self.context.is_in_cache(&it.path));
+        let exempt = take(&mut self.exempt);
+        noted.retain(|it| !it.path.ancestors().any(|it| exempt.contains(it)));
         (self.set_up, self.originals, self.muted_refusal, self.trial) = Default::default();
         let leftover = self.held.take().as_deref().map(left_open).or(of_programs);
         let result = self.refusal.take().map_or(outcome, |why| Err(why.into()))?;

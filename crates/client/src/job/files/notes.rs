@@ -52,6 +52,7 @@ impl Job {
             }
             self.check_not_outdated(&path, access)?;
             self.check_as_left(&path, access)?;
+            self.check_no_repeats(&path, access)?;
             if access >= FileAccess::Replace && place.is_some() && uses.changed.is_some() {
                 self.files.rewritten.insert(path.clone());
             }
@@ -83,7 +84,8 @@ impl Job {
                 }
                 self.state_use(path, how(version));
             } else if !is_change {
-                read_result = read_result.or(uses.is_written.then(|| path.clone()));
+                let is_log = uses.changed.is_some() && access == FileAccess::Read;
+                read_result = read_result.or((uses.is_written || is_log).then(|| path.clone()));
                 // The job never forgets such a path, so a rerun is not refused for its neighbours.
                 let is_of_set_up = !self.has_resumable_loop
                     && place.is_none()
@@ -201,9 +203,23 @@ impl Job {
         Ok(())
     }
 
+    /// Refuses to read a log that a rollback could not cut back.
+    pub(super) fn check_no_repeats(&mut self, path: &str, access: FileAccess) -> Result<()> {
+        if access != FileAccess::Read || !self.files.known.path(path).has_repeats {
+            return Ok(());
+        }
+        self.refuse(format!(
+            "the script reads `{path}`, which holds some lines twice: a rollback could not tell its \
+             tasks' lines from others. Read it only once the job has ended, or give each partition \
+             a file to which nothing else adds. The job is kept; run the mended script again"
+        ))
+    }
+
     /// Refuses to go on if tasks may have been writing `path` again while the script read it.
     fn check_no_replay(&mut self, path: &str) -> Result<()> {
-        if self.session().is_none_or(|it| it.is_saved(self.files.writers)) {
+        let Files { known, writers, changers, .. } = &self.files;
+        let end = if known.path(path).is_written { *writers } else { *changers };
+        if self.session().is_none_or(|it| it.is_saved(end)) {
             return Ok(());
         }
         self.confirm_driver()?;

@@ -267,6 +267,7 @@ impl Job {
         key: RetryKey,
         folder: String,
         how: Exporting,
+        umask: Option<stencil_model::files::Umask>,
         cx: &Applying,
     ) -> Result<(), Refusal> {
         if how == Exporting::Older && self.checkpoints.refuge.is_none() {
@@ -278,6 +279,7 @@ impl Job {
         self.exports.want(folder, how, from, cx.time_ms).map_err(Refusal::Invalid)?;
         if how != Exporting::Stop {
             self.exports.add_receipt(key, Receipt::Exporting);
+            self.exports.set_umask(how, umask);
         }
         Ok(())
     }
