@@ -33,6 +33,7 @@ Its number is also at least the time, so that it outranks orders which only abse
 Groups from before format 4 lie between the two, and keep the old rule among themselves.
 
 Every node stores the group that it last accepted, and objects to any other that does not outrank it. A controller stops on the word of a node, or of a controller with a better group.
+Of two unattended groups, a node [yields to the older](bugs/mistaken-log-stops-the-right-one.md).
 
 ## What remains
 

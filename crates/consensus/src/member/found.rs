@@ -12,15 +12,19 @@ pub(super) fn first_group(member: &Member, is_ordered: bool) -> Option<Founding>
     if is_ordered {
         return Some(ordered_group(member));
     }
-    (pool.has_heard_all() && pool.foundings().is_empty()).then(|| new_group(Standing::Unattended))
+    (pool.has_heard_all() && pool.foundings().is_empty())
+        .then(|| new_group(Standing::Unattended(wall_ms())))
 }
 
 /// A group that an operator has ordered, and that outranks every one of which this member has heard.
 pub(super) fn ordered_group(member: &Member) -> Founding {
     let mut known = member.witnesses.foundings();
     known.extend(member.peer_groups.lock().values().flatten().chain(&member.founding()));
-    let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    new_group(Standing::ordered_after(known.iter().map(|it| it.standing), wall_ms))
+    new_group(Standing::ordered_after(known.iter().map(|it| it.standing), wall_ms()))
+}
+
+fn wall_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 fn new_group(standing: Standing) -> Founding {

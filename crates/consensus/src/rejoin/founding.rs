@@ -11,8 +11,9 @@ use crate::GroupId;
 /// The claim of a group of logs to be the cluster's. The greater is the better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
-    /// Controllers on empty folders heard of no other log. Their disks may just not have been mounted.
-    Unattended,
+    /// Controllers on empty folders heard of no other log, at this time in milliseconds. Their disks may
+    /// just not have been mounted.
+    Unattended(u64),
     /// It was founded before format 4, which did not record how.
     #[default]
     Unrecorded,
@@ -47,6 +48,7 @@ impl Founding {
     pub fn outranks(self, other: Self) -> bool {
         match (self.standing, other.standing) {
             (Standing::Unrecorded, Standing::Unrecorded) => self.group_id.succeeds(other.group_id),
+            (Standing::Unattended(_), Standing::Unattended(_)) => false,
             (ours, theirs) => self.group_id != other.group_id && ours > theirs,
         }
     }
@@ -54,7 +56,13 @@ impl Founding {
     /// Whether a node that knows this group must object to `other`. Between equal claims only an
     /// operator can choose. Unrecorded ones have long been settled, and idle nodes were never told how.
     pub fn excludes(self, other: Self) -> bool {
-        let is_tie = self.standing == other.standing && self.standing != Standing::Unrecorded;
-        self.outranks(other) || (is_tie && self.group_id != other.group_id)
+        let holds_out = match (self.standing, other.standing) {
+            // The later one would not have been begun if a node of the earlier had been up.
+            (Standing::Unattended(ours_ms), Standing::Unattended(theirs_ms)) => {
+                ours_ms <= theirs_ms
+            }
+            (ours, theirs) => ours == theirs && ours != Standing::Unrecorded,
+        };
+        self.outranks(other) || (holds_out && self.group_id != other.group_id)
     }
 }

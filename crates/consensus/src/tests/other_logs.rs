@@ -24,6 +24,14 @@ async fn take_folders_away(cluster: &mut Cluster) -> Vec<PathBuf> {
     copies
 }
 
+async fn begin_a_log_without_the_nodes(cluster: &mut Cluster) -> Vec<PathBuf> {
+    cluster.witnesses.iter_mut().for_each(Node::stop);
+    let copies = take_folders_away(cluster).await;
+    cluster.start(0).await;
+    cluster.commit(1, 0).await;
+    copies
+}
+
 async fn put_back(cluster: &mut Cluster, members: &[usize], copies: &[PathBuf]) {
     cluster.stop_all().await;
     *cluster.history.lock() = Default::default();
@@ -71,10 +79,7 @@ async fn empty_controllers_wait_while_a_node_knows_a_log_unless_told_to_start_af
 async fn a_log_begun_while_the_nodes_were_away_stops_for_them_and_the_right_one_goes_on() {
     let mut cluster = witnessed(1, 2).await;
     let x = cluster.commit(1, 0).await;
-    cluster.witnesses.iter_mut().for_each(Node::stop);
-    let copies = take_folders_away(&mut cluster).await;
-    cluster.start(0).await;
-    cluster.commit(1, 0).await;
+    let copies = begin_a_log_without_the_nodes(&mut cluster).await;
     cluster.witnesses.iter_mut().for_each(Node::start);
     wait_for_reason(&cluster, &[0], is_displaced).await;
     cluster.until("a lapse", || cluster.term_led_by(0).is_none()).await;
@@ -150,4 +155,21 @@ async fn a_copy_of_a_witnesss_file_on_another_machine_does_not_vouch_for_an_old_
     cluster.add_witnesses(0).await;
     cluster.converge().await;
     assert!((0..3).all(|i| cluster.has(i, x)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_knows_only_a_log_begun_by_mistake_does_not_stop_the_right_one() {
+    let mut cluster = witnessed(1, 2).await;
+    let x = cluster.commit(1, 0).await;
+    let copies = begin_a_log_without_the_nodes(&mut cluster).await;
+    let mut away = std::mem::take(&mut cluster.witnesses);
+    cluster.add_witnesses(1).await;
+    cluster.commit(1, 0).await;
+
+    put_back(&mut cluster, &[0], &copies).await;
+    away.iter_mut().for_each(Node::start);
+    cluster.witnesses.extend(away);
+    cluster.add_witnesses(1).await;
+    cluster.commit(1, 0).await;
+    assert!(cluster.has(0, x));
 }
