@@ -41,12 +41,14 @@ impl<'a> ExportWatch<'a> {
         else {
             return false;
         };
-        let exports = Vec::from_iter(snapshot.events.iter().filter_map(export_in));
+        let mut exports = Vec::from_iter(snapshot.events.iter().filter_map(export_in));
         // An export that is under way may be of an older checkpoint than the saved one.
         let oldest = match snapshot.is_exporting {
             true => exports.last().map(|it| it.1),
             false => snapshot.status.checkpoint.map(|it| it.0),
         };
+        // It may yet be exported, so the files must be able to go back to it.
+        exports.extend(snapshot.older_checkpoint.map(|it| (format!("older {job}"), it)));
         let noted = files::note_needs(folder, first, job, &exports, oldest);
         noted.map(|()| self.known = Some(snapshot.known)).is_ok() && !snapshot.is_exporting
     }

@@ -47,6 +47,8 @@ pub struct StatusSnapshot {
     pub events: Vec<Event>,
     /// Whether an export is due or under way.
     pub is_exporting: bool,
+    /// The iteration of the older checkpoint that the job keeps for an export, if it does.
+    pub older_checkpoint: Option<u64>,
 }
 
 /// What one kernel costs.

@@ -1,5 +1,7 @@
 //! The checkpoint that a durable machine keeps while newer ones are saved without it.
 
+use stencil_client::Cluster;
+
 use crate::by_hand::Site;
 use crate::support::*;
 
@@ -31,6 +33,9 @@ fn a_durable_machine_that_was_left_out_still_has_a_checkpoint_after_a_preemption
 
     let iteration = json_lines(&mut export()).pop().unwrap()["iteration"].as_u64().unwrap();
     assert!(Some(iteration) < lab.ask("status")[0]["jobs"][0]["checkpoint"].as_u64());
+    // An MPI job's driver learns from this how far its files must be able to go back.
+    let snapshot = Cluster::connect(&cluster).unwrap().status_snapshot("sea", None).unwrap();
+    assert_eq!(snapshot.older_checkpoint, Some(iteration));
     lab.ask("cancel sea");
     let _nodes = [3, 4, 5].map(node);
     let job = format!("{JOB} --steps {}", iteration + 20);

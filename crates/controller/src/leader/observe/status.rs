@@ -97,6 +97,7 @@ impl Leader {
                     .iter()
                     .any(|it| job.exports.is_last_older_than(it.1, self.now.wall_ms))
                 || self.exports.is_busy_with(job.id),
+            older_checkpoint: older_checkpoint(job),
             recent: ledger.recent(),
             busy: job
                 .allocation
@@ -115,10 +116,7 @@ impl Leader {
     fn copy_status(&self, state: &State) -> CopyStatus {
         let mut status = self.inventory.copy_status(|id| state.owner(id));
         status.failed_jobs = state.shelf.iter().map(|job| job.spec.name.clone()).collect();
-        let refuge = |job: &Job| {
-            let description = &job.checkpoints.refuge.as_ref()?.contents.description;
-            Some((job.spec.name.clone(), description.iteration))
-        };
+        let refuge = |job: &Job| Some((job.spec.name.clone(), older_checkpoint(job)?));
         status.older_checkpoints =
             state.live.values().chain(&state.shelf).filter_map(refuge).collect();
         let stored_pages = |job: &Job| {
@@ -170,4 +168,8 @@ fn map_of(job: &Job) -> Map {
         (rank.info.name.clone(), job.placement.partitions(id).iter().copied().collect())
     });
     Map { grid: grid.cloned().unwrap_or_default(), shares: shares.collect() }
+}
+
+fn older_checkpoint(job: &Job) -> Option<u64> {
+    Some(job.checkpoints.refuge.as_ref()?.contents.description.iteration)
 }
