@@ -77,7 +77,7 @@ impl Remote {
             tenure: Arc::new(tenure),
             reports_failure: Cell::new(!is_submitted),
             incarnation: opened.incarnation,
-            driver: opened.driver,
+            driver: opened.driver.clone(),
             link,
             builtins: opened.builtins,
             auto_tiles: opened.auto_tiles,
@@ -283,7 +283,7 @@ impl Backend for Remote {
     }
 
     fn driver_number(&self) -> DriverNumber {
-        self.driver
+        self.driver.clone()
     }
 
     fn past(&self) -> Arc<Past> {
