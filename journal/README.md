@@ -94,6 +94,8 @@ An entry describes the code as it was then, so it may name files that have since
 - [scripts-to-their-end.md](scripts-to-their-end.md): a submitted command is run again after its job too, and a job with unstored answers is parked.
 - [waits.md](waits.md): which waits are bugs, and how four were fixed.
 - [notice.md](notice.md): SIGTERM drains a node, and a drain lifts the throttles.
+- [which-log.md](which-log.md): which log is the cluster's.
+- [fencing-drivers.md](fencing-drivers.md): fencing drivers.
 
 ## Kernels and output
 
@@ -121,6 +123,10 @@ An entry describes the code as it was then, so it may name files that have since
 - [coupling.md](coupling.md): grids overlay their partitions, and a regridder is one launch.
 - [meshes.md](meshes.md): halos by lists of indices, on the channels that grids use.
 - [python-overheads.md](python-overheads.md): a host's own import hook made every task rescan `builtins`; what blocks and first launches cost.
+- [assumed-coordinates.md](assumed-coordinates.md): coordinates that do not depend on the order of declarations.
+- [showing-the-last-record.md](showing-the-last-record.md): showing a record without a later launch.
+- [syncing-files-of-tasks.md](syncing-files-of-tasks.md): a task syncs its own changes.
+- [undoing-appends.md](undoing-appends.md): a rollback cuts off what tasks have appended.
 
 ## Comparing in place of guessing
 
@@ -156,6 +162,7 @@ These replace much of what the entries above say about capture, machines and fil
 - [mpi-files.md](mpi-files.md): ranks' files are undone by blocks, and ranks of lost attempts are fenced.
 - [mpi-calls.md](mpi-calls.md): calls whose results do not depend on timing, and the runs of MITgcm and CoMD.
 - [mpi-ranks.md](mpi-ranks.md): an iteration ends at a deterministic cut, by logical time.
+- [mpi-resume-checks.md](mpi-resume-checks.md): an MPI resume checks everything before it changes anything.
 
 ## Operating
 

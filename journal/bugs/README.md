@@ -373,3 +373,182 @@ So a case that a file says remains may have ended, and a script that it names in
 | new | [A task's call on a file failed with no fault](new-end-before-the-answer.md) |
 | new | [The sound end of a stalling link was left out](wrong-end-of-a-stalling-link.md) |
 | new | [A driver waited for its own observer](new-driver-observed-itself.md) |
+
+## Found in commit 9819ecfa
+
+- [A loop's changes to a field's attributes were skipped](attrs-changed-in-a-loop.md)
+- [Other accounts could read an audit's copies](audits-copies-were-public.md)
+- [Audits repeated what C++ streams printed](audits-repeated-cpp-prints.md)
+- [Automatic parts with uneven costs had every rerun refused](automatic-parts-refuse-reruns.md)
+- [Axes called `i` and `j` transposed curvilinear weights](axes-called-i-and-j.md)
+- [A reduction to bins in a counted loop took gigabytes](bins-fill-the-tape.md)
+- [Restart points skipped steps whose output was still in buffers](buffered-output-of-skipped-steps.md)
+- [A power cut left an empty object in the cache of `stencil.build`](build-cache-after-a-power-cut.md)
+- [The build cache kept an edit that had been undone](build-cache-keeps-an-edit.md)
+- [`stencil.build` dropped the sign of numbers whose bits were masked](build-drops-signs.md)
+- [`stencil.build` spoiled `fabsf` in a function that targets AVX-512](build-spoils-abs-under-avx512.md)
+- [A paused task of a cancelled job began new changes](cancelled-task-began-late-changes.md)
+- [A check overwrote the user's real results](check-overwrites-results.md)
+- [A cloned node vouched for an old log](cloned-nodes-are-one-witness.md)
+- [A constant array of 80 KB cost a worker 1.7 GiB](constants-fill-the-tape.md)
+- [A constructor that opened a file deadlocked its worker](constructor-deadlocks.md)
+- [A new copy's constructor read a later version of its file](constructor-reads-a-later-file.md)
+- [A lost copy was rebuilt on the disk that had lost it, for ever](copy-rebuilt-on-an-unreadable-disk.md)
+- [Any local account could read the dashboard](dashboard-open-to-other-accounts.md)
+- [A NumPy date of the year 0 was taken for a number](dates-beyond-pythons-years.md)
+- [A rerun that was denied a removal failed its job](denied-rerun-fails-its-job.md)
+- [`divmod` of a vector was transposed](divmod-of-a-vector.md)
+- [A drain waited for ever beside a full disk](drain-waits-for-a-full-disk.md)
+- [Dropping a grid let a resume take exported land for data](dropped-grid-opens-exported-land.md)
+- [The only durable node was left out because it was slow or had restarted](durable-copy-is-dropped.md)
+- [A duration counted from whichever forcing file came first](duration-from-the-first-file.md)
+- [A time that went back captured later records](earlier-file-captures-records.md)
+- [A resumed job that was exported before its first launch disowned its output](early-export-disowns-the-output.md)
+- [Controllers on empty folders led although the nodes knew a log](empty-controllers-begin-a-log.md)
+- [A resume gave a new empty graph another graph's edges](empty-graph-takes-anothers-edges.md)
+- [A kernel got an earlier launch's number, if the two were equal](equal-numbers-in-launches.md)
+- [A job that failed never showed its last record](failed-job-hides-its-last-record.md)
+- [A rerun from another host began at step 0 over a failed job's output](failure-known-to-one-host.md)
+- [A file that named no calendar was read in the model's](file-with-no-calendar.md)
+- [Exports and tasks' files followed the nodes' umask](files-followed-the-nodes-umask.md)
+- [A first mean with no `start` lay in the wrong file](first-mean-in-the-wrong-file.md)
+- [Weights that gave only a count of cells were refused](flat-weights.md)
+- [A log with a `newunit` was not flushed after its task](fortran-newunit-log-was-not-flushed.md)
+- [A Fortran file that was rewound lost its record](fortran-rewind-lost-a-record.md)
+- [On a full disk, a driver's change went unmarked](full-disk-left-a-change-unmarked.md)
+- [An output's disk that was full for a second failed the job](full-output-disk.md)
+- [Logs that a recovery had given up led again](given-up-logs-lead-again.md)
+- [Declaring a graph turned a grid's land into sea](graph-floods-land.md)
+- [A second grid of the same shape took the first one's coordinates](grids-share-coordinates.md)
+- [A worker's memory crept up to 17 times its state](halo-buffers-grow.md)
+- [Files in hidden folders were not rolled back](hidden-folders-were-not-rolled-back.md)
+- [Hourly records in days since the year 1 missed their hours](hours-in-days-since-year-one.md)
+- [A hung disk cost a rerun a second for each page](hung-disk-slows-a-rerun.md)
+- [An input that grew after a wait failed a job with a state](input-that-grows.md)
+- [One interrupt failed a notebook's reference job](interrupt-kills-a-reference-host.md)
+- [An interrupted `resume_loop` that was made again never returned](interrupted-resume-loop-hangs.md)
+- [An interrupted or refused `write` spoilt the next record](interrupted-write-scrambles-a-record.md)
+- [A job took the state and the halos of another log's job](job-ids-repeat-in-a-new-log.md)
+- [A job read the files of another job's replay](job-read-another-jobs-replay.md)
+- [The last record before an export was in neither output](last-record-in-neither-output.md)
+- [A rollback that missed its copies said nothing](lost-undo-copies-went-unnoticed.md)
+- [Masked items in a list were counted](masked-terms-in-a-list.md)
+- [xESMF's weights for a masked target were refused](masked-xesmf-weights.md)
+- [A mesh's nodes and faces each had their own `depth`](mesh-locations-have-their-own-levels.md)
+- [Receiving messages through another graph discarded the rest](messages-through-another-graph.md)
+- [One node of a log that was begun by mistake stopped the right log](mistaken-log-stops-the-right-one.md)
+- [Months as an output's times got wrong dates](months-as-durations.md)
+- [A resume with fewer writes overwrote earlier records](moved-writes-overwrite-records.md)
+- [OpenBLAS gave other bits on a cluster than under `--reference`](mpi-alignment-differs-from-reference.md)
+- [Ranks could make no file in a bind mount](mpi-bind-mount.md)
+- [A restore ran the program's constructors again](mpi-constructors-run-again.md)
+- [A restore dropped the files on descriptors 902 to 909](mpi-descriptors-902-to-909.md)
+- [A log that was opened as /dev/stdout lost lines](mpi-dev-stdout.md)
+- [An MPI export held the nodes' whole environment](mpi-export-holds-the-environment.md)
+- [An export was lost if its job ended before its driver had seen it](mpi-export-not-yet-marked.md)
+- [An export stayed refused after its damaged file was put back](mpi-export-stays-refused.md)
+- [A failed MPI job dropped what its ranks had printed last](mpi-failed-job-drops-lines.md)
+- [`MPI_File_close` dropped late errors](mpi-file-close-drops-errors.md)
+- [A rollback did not put back a folder's mode](mpi-folder-mode-not-undone.md)
+- [After a rollback, Fortran forgot its open file and wrote over it](mpi-fortran-forgets-its-open-file.md)
+- [A rollback left sound machines out if ranks mapped a file that they rewrite](mpi-mapped-file-puts-machines-out.md)
+- [A constant that `mpif.h` lacked made Fortran overwrite a file](mpi-missing-constant.md)
+- [Three uses of files worked for ranks only under root](mpi-modes-without-root.md)
+- [One rank that made only collective calls was never saved](mpi-one-rank-never-saved.md)
+- [A rank that held a file of /proc/self could not be restored](mpi-open-proc-file.md)
+- [A rank that ended itself by a signal rolled back for ever](mpi-rank-kills-itself.md)
+- [A nonblocking receive into an array section delivered nothing](mpi-receive-into-a-section.md)
+- [A redirected standard output was not rolled back after a restore](mpi-redirected-output-not-undone.md)
+- [A reference run of many ranks ran out of descriptors](mpi-reference-runs-out-of-files.md)
+- [A resume that was refused had already deleted results](mpi-refused-resume-deletes-results.md)
+- [A refused resume made `stencil retry` fail](mpi-refused-resume-prevents-retry.md)
+- [A replay did not notice that an input's link led to another file](mpi-replay-misses-a-moved-link.md)
+- [A cluster that was put back from a copy did not roll its ranks' files back](mpi-restored-cluster-skips-rollback.md)
+- [A store that came back from a backup confused its files](mpi-restored-store-confuses-inodes.md)
+- [After a recovery, an export resumed on the files of another history](mpi-resume-after-recover.md)
+- [A resume kept another run's records in a history file](mpi-resume-keeps-another-runs-records.md)
+- [A removed file that ranks shared became a private copy for each](mpi-shared-removed-file.md)
+- [A model with few messages went minutes without a checkpoint](mpi-slow-steps-never-saved.md)
+- [Valid uses of listed calls ended the job](mpi-valid-calls-end-the-job.md)
+- [A power cut spoilt the cache of `stencil mpicc`](mpicc-cache-after-a-power-cut.md)
+- [`stencil mpirun` discarded errors of its standard output](mpirun-drops-write-errors.md)
+- [`stencil mpirun -x` put secrets in the controllers' log](mpirun-logs-variables.md)
+- [`stencil mpirun` took its program's `--config` for its own](mpirun-takes-the-models-option.md)
+- [`stencil mpirun` failed if the nodes had an account of their own](mpirun-under-another-account.md)
+- [A new or recovered log deleted another log's checkpoints](new-log-deletes-checkpoints.md)
+- [A resume's new outputs took the set-up's record and sample](new-output-takes-the-set-up.md)
+- [NumPy took values for plain objects](numpy-takes-values-for-objects.md)
+- [An old typo failed a notebook's open job](old-typo-fails-a-notebook.md)
+- [A log that went back repeated updates of files](older-log-repeated-updates-of-files.md)
+- [A refused resume had already cut a NetCDF file back](older-manifest-cuts-netcdf.md)
+- [An MPI job's older checkpoint could not be resumed](older-mpi-export-does-not-resume.md)
+- [Other exports stopped the periodic ones](other-exports-stop-periodic-ones.md)
+- [An output that came before the first labelled array was upside down](output-before-coordinates.md)
+- [A packed file's valid range masked a whole output](packed-valid-range.md)
+- [A forcing's pattern was matched in another folder](pattern-in-another-folder.md)
+- [Coordinates with one axis always matched those with two](plain-and-curvilinear-coordinates.md)
+- [A plain rerun's program deleted the job's results](plain-rerun-clears-results.md)
+- [A power cut emptied the files of saved tasks](power-cut-emptied-files-of-tasks.md)
+- [A power cut emptied a driver's marks](power-cut-emptied-marks.md)
+- [A power cut emptied the notes of a rollback](power-cut-emptied-undo-notes.md)
+- [A rerun accepted a log that a power cut had shortened](power-cut-shortens-a-log.md)
+- [A rank that was stopped during a save hung its job](rank-stopped-in-a-save.md)
+- [Some spellings of a reference time lost their hour](reference-time-loses-its-hour.md)
+- [A declaration that was refused for its `cost` left its partitions in the job](refused-cost-leaves-partitions.md)
+- [A regridded forcing did not match its levels](regridded-forcing-levels.md)
+- [A regridder turned levels upside down](regridder-reverses-levels.md)
+- [A regridder with `fill=None` zeroed ghost cells on land](regridder-zeroes-ghost-cells.md)
+- [A driver that had been replaced went on writing files](replaced-driver-writes.md)
+- [After a failover, a replacement waited a minute and blamed the successor](replacement-outlasts-its-leader.md)
+- [A restored cluster deleted the exports of the history that it had lost](restored-log-replaces-exports.md)
+- [With no `State`, a resume could not add or drop an output](resume-adds-or-drops-an-output.md)
+- [A resume lost an input that its set-up cleared and a skipped step had made](resume-clears-a-later-input.md)
+- [A resume deleted later NetCDF files if one had been moved away](resume-deletes-later-files.md)
+- [A resume from another folder read the set-up's version of an input](resume-from-another-folder.md)
+- [A resume gave a graph's edges to whatever had its number](resume-gives-edges-to-another-graph.md)
+- [A resume put a closed tile back for every grid](resume-keeps-a-closed-tile.md)
+- [A resume that added an output never delivered waiting messages](resume-loses-waiting-messages.md)
+- [A resume missed a moved seam, reversed latitudes and reordered tracers](resume-misses-a-moved-seam.md)
+- [A resume's `start` became the bound of a mean that began earlier](resume-moves-the-first-bound.md)
+- [A resume failed once the export's month was compressed](resume-needs-a-compressed-file.md)
+- [A resume deleted another run's output](resume-overwrites-another-run.md)
+- [A resume read pending messages in another type](resume-reads-messages-in-another-type.md)
+- [A resume with other time units redated earlier records](resume-redates-records.md)
+- [A resume removed the parts of a new mesh](resume-removes-a-new-meshs-parts.md)
+- [A resume swapped the fields of one record](resume-swaps-fields.md)
+- [A resume accepted a mix of two exports](resume-takes-a-mix-of-exports.md)
+- [A resume with no step left kept a temporary from before the loop](resume-with-no-step-left.md)
+- [The export of a resumed job was refused for good](resumed-job-cannot-be-resumed.md)
+- [A rollback damaged a `shelve`](rollback-damaged-a-shelf.md)
+- [A rollback doubled appended records](rollback-doubled-appended-records.md)
+- [A rollback kept later permissions and times](rollback-kept-later-modes.md)
+- [A rollback left the files that its replay did not name](rollback-left-drafts.md)
+- [A rotten copy was put back](rotten-undo-copy-was-put-back.md)
+- [A set-up call ignored the seed of an earlier one](set-up-calls-lose-the-seed.md)
+- [A slow clock made a rerun ignore a mark](slow-clock-hid-a-mark.md)
+- [A member of a job array went on from another's export](slurm-array-shares-exports.md)
+- [An interrupted first export blocked the same line](slurm-draft-blocks-the-line.md)
+- [A queued allocation repeated a job that had finished](slurm-queued-allocation-repeats.md)
+- [A script's second job was never exported](slurm-second-job-not-exported.md)
+- [With fewer than three nodes, the time limit lost all work](slurm-two-nodes-export-nothing.md)
+- [Slurm's warning near a job's end destroyed the whole run](slurm-warning-kills-a-finished-driver.md)
+- [Repairs went at 20 packs a second, however small](small-repairs-are-slow.md)
+- [An object's own pickling lost a part of the state](state-pickled-inexactly.md)
+- [The status said that copies on one disk survive two losses](status-counts-one-disk-as-three.md)
+- [The status hid the loss of a failed job's checkpoint](status-hides-a-lost-checkpoint.md)
+- [A repeated submission reported the end of another job](submission-reports-another-job.md)
+- [A drain dropped the files in a submitted script's folder](submitted-folder-left-behind.md)
+- [After a resume, a new subset got the loader's partitions](subset-takes-the-loaders-partitions.md)
+- [The sync of a folder's parents ignored a full disk](sync-of-parents-ignored-a-full-disk.md)
+- [A task was refused for reading its own addition](task-was-refused-its-own-append.md)
+- [A block was refused if an inner loop assigned its temporary](temporary-in-an-inner-loop.md)
+- [A third failed job freed the checkpoint of the first](third-failure-frees-a-checkpoint.md)
+- [A restart from another login failed a submitted job](token-of-another-login.md)
+- [Two histories of one job were mixed in its output](two-histories-in-one-output.md)
+- [After an upgrade, a rerun with an edited parameter was accepted](upgrade-accepts-an-edit.md)
+- [An upgrade failed Python jobs that were past their checkpoints](upgrade-fails-python-replays.md)
+- [After an upgrade, an unchanged C or Fortran job was refused](upgrade-refuses-native-jobs.md)
+- [A rerun parted a variable from the state that held it](variables-in-a-vector.md)
+- [Weights that came before a grid's coordinates went by position](weights-before-coordinates.md)
+- [Weights for a source half a cell away were accepted](weights-half-a-cell-away.md)
+- [A resume accepted a Zarr backup that lacked records](zarr-backup-lacks-records.md)
