@@ -23,6 +23,11 @@ const LINKS_MAX: usize = 40;
 
 /// Decides on calls. Its own calls are not observed. The caller waits, and may hold any lock.
 pub trait Handler: Send + 'static {
+    /// Runs on the observer's thread before anything is observed. It must touch each thread-local
+    /// with a destructor that the handler needs: the first use of one takes the dynamic linker's
+    /// lock, which a library's constructor holds while it waits for an answer.
+    fn on_start(&mut self) {}
+
     /// Answers a call whose path is not [exempt](is_exempt). No program is exempt.
     fn on_call(&mut self, call: &Call) -> Answer;
 
@@ -73,9 +78,14 @@ impl Observer {
         net::bind(&listener, &net::SocketAddrUnix::new_abstract_name(address.as_bytes())?)?;
         net::listen(&listener, i32::MAX)?;
         let served = listener.clone();
-        std::thread::Builder::new()
-            .name("paths".into())
-            .spawn(move || serve(&served, &mut handler))?;
+        let (starting, started) = std::sync::mpsc::channel::<()>();
+        std::thread::Builder::new().name("paths".into()).spawn(move || {
+            handler.on_start();
+            drop(starting);
+            serve(&served, &mut handler);
+        })?;
+        // A thread's own start takes the dynamic linker's lock too.
+        _ = started.recv();
         Ok(Self { address: CString::new(address)?, listener, functions, pid: std::process::id() })
     }
 
@@ -155,7 +165,9 @@ fn decide(call: &RawCall<'_>, given: &Path, pid: u32, handler: &mut dyn Handler)
         handler.on_notice(Notice::Lost(path), pid);
     }
     let is_unwatched = |it: &Path| access != Access::Run && is_exempt(it, working_directory);
-    let hears_exempt = handler.hears_exempt(access);
+    // In a check, a read must follow a change to its private copy.
+    let hears_exempt =
+        handler.hears_exempt(if shadow::is_in_check() { Access::Update } else { access });
     let is_ignored = |it: &Path| is_unwatched(it) && !(hears_exempt && may_hold_data(it));
     // A cache in the home folder stays exempt if it is a link to another disk.
     let is_plain = !given.components().any(|it| it == Component::ParentDir);

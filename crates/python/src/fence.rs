@@ -12,12 +12,15 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
-use stencil_client::{Interrupt, Result, Tenure};
-use stencil_paths::{Gate, is_exempt};
+use stencil_client::{Error, Interrupt, Result, Tenure};
+use stencil_paths::Gate;
 
-/// Bounds the cache of each folder's store.
-const FOLDERS_MAX: usize = 4096;
+/// A script must be able to save its results when its cluster is gone for good.
+const LEADER_WAIT_MAX: Duration = Duration::from_secs(10);
+/// Bounds the sets of paths that are remembered.
+const PATHS_MAX: usize = 4096;
 
 /// Stands for the processes whose ids this one can look up.
 static HOST: LazyLock<String> = LazyLock::new(|| {
@@ -36,6 +39,8 @@ pub struct Fence {
     has_predecessor: bool,
     is_observed: bool,
     is_closed: AtomicBool,
+    /// Whether it stays up after the driver has left its job.
+    pub is_kept: AtomicBool,
     seen: Mutex<Seen>,
 }
 
@@ -49,6 +54,8 @@ struct Seen {
     /// The time of the oldest such gate whose driver may be alive, and so may have files open.
     shared_since_s: Option<i64>,
     unshared: BTreeSet<PathBuf>,
+    /// The paths that the script may have open for writing.
+    changed: BTreeSet<PathBuf>,
 }
 
 impl Fence {
@@ -68,6 +75,7 @@ impl Fence {
             has_predecessor: number > 1,
             is_observed,
             is_closed: AtomicBool::new(false),
+            is_kept: AtomicBool::new(false),
             seen: Mutex::default(),
         });
         let weak = Arc::downgrade(&fence);
@@ -77,6 +85,11 @@ impl Fence {
 
     fn seen(&self) -> MutexGuard<'_, Seen> {
         self.seen.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// A job lets go of its tenure when its driver leaves it.
+    pub fn is_up(&self) -> bool {
+        self.is_kept.load(Relaxed) || Arc::strong_count(&self.tenure) > 1
     }
 
     /// Whether the driver is known to have been replaced.
@@ -95,11 +108,20 @@ impl Fence {
 
     fn store_for(&self, path: &Path) -> Option<PathBuf> {
         let (folder, mut seen) = (path.parent()?, self.seen());
-        if seen.stores.len() >= FOLDERS_MAX {
+        if seen.stores.len() >= PATHS_MAX {
             seen.stores.clear();
         }
         let find = || Some(stencil_kernels::store_of_marks(folder)?.join("drivers"));
         seen.stores.entry(folder.into()).or_insert_with(find).clone()
+    }
+
+    /// Notes that the script may hold `path` open from now on.
+    pub fn note_change(&self, path: &Path) {
+        let changed = &mut self.seen().changed;
+        if changed.len() >= PATHS_MAX {
+            *changed = descriptors().map(|it| it.1).filter(|it| changed.contains(it)).collect();
+        }
+        changed.insert(path.into());
     }
 
     /// Cuts earlier drivers off from the file system of `path`.
@@ -109,8 +131,10 @@ impl Fence {
             return Ok(());
         };
         let others = self.other_gates(&store);
-        if others.is_empty() || self.confirm(interrupt)? {
+        if others.is_empty() || self.confirm(interrupt)? == Some(true) {
             self.clear(store, others);
+        } else {
+            self.clear(store, others.into_iter().filter(|it| !self.is_later(it)).collect());
         }
         Ok(())
     }
@@ -118,6 +142,7 @@ impl Fence {
     /// Returns the gate through which to change `path`, if there can be one. The change must not
     /// be made if the fence [is closed](Self::is_closed) afterwards.
     pub fn before_change(&self, path: &Path, interrupt: Option<Interrupt>) -> Result<Option<Gate>> {
+        self.note_change(path);
         let Some(store) = self.store_for(path).filter(|_| !self.is_closed()) else {
             return self.confirm(interrupt).map(|_| None);
         };
@@ -126,14 +151,16 @@ impl Fence {
             return Ok(Some(gate));
         }
         // Only the controllers can tell a successor from a user who has deleted the store.
-        self.seen().opened.remove(&store);
+        let was_open = self.seen().opened.remove(&store);
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&store);
         let (is_open, others) = (made.and_then(|()| gate.open()).is_ok(), self.other_gates(&store));
         match self.confirm(interrupt) {
-            Ok(true) => {}
+            Ok(Some(true)) => {}
+            // With no leader, the gates are all that there is to go by.
+            Ok(None) if !was_open && !others.iter().any(|it| self.is_later(it)) => {}
             outcome => {
                 _ = gate.close();
-                return outcome.map(|_| None);
+                return outcome.map(|_| self.close()).map(|()| None);
             }
         }
         self.seen().opened.extend(is_open.then(|| store.clone()));
@@ -141,12 +168,36 @@ impl Fence {
         Ok(is_open.then_some(gate))
     }
 
-    fn confirm(&self, interrupt: Option<Interrupt>) -> Result<bool> {
-        let is_held = !self.is_closed() && self.tenure.confirm(interrupt)?;
-        if !is_held {
-            self.close();
+    /// Opens the gate for `path` while a leader is at hand, unless that would make a new store.
+    pub fn open_early(&self, path: &Path, interrupt: Option<Interrupt>) -> Result<()> {
+        match self.store_for(path).is_some_and(|it| it.is_dir()) {
+            true => self.before_change(path, interrupt).map(drop),
+            false => Ok(()),
         }
-        Ok(is_held)
+    }
+
+    /// Whether the job is still this driver's. `None` if no leader has answered in time.
+    fn confirm(&self, interrupt: Option<Interrupt>) -> Result<Option<bool>> {
+        let deadline = Instant::now() + LEADER_WAIT_MAX;
+        let gives_up =
+            move || interrupt.as_ref().is_some_and(|it| it()) || Instant::now() > deadline;
+        let answer = if self.is_closed() {
+            Ok(false)
+        } else {
+            self.tenure.confirm(Some(Arc::new(gives_up)))
+        };
+        match answer {
+            Err(Error::Interrupted) if Instant::now() > deadline => return Ok(None),
+            Ok(false) => self.close(),
+            _ => {}
+        }
+        answer.map(Some)
+    }
+
+    /// Whether that gate is a successor's.
+    fn is_later(&self, link: &Path) -> bool {
+        let number = |name: &str| name.split('_').nth(1)?.parse::<u64>().ok();
+        link.file_name().and_then(|it| number(it.to_str()?)) > number(&self.own)
     }
 
     /// Those of the job's other drivers that may be alive. It deletes any job's dead ones.
@@ -200,12 +251,12 @@ impl Fence {
         let Ok(null) = File::options().read(true).write(self.is_observed).open("/dev/null") else {
             return;
         };
-        let here = std::env::current_dir().unwrap_or_default();
+        let changed = self.seen().changed.clone();
         let streams = Vec::from_iter(descriptors().filter(|it| it.0 < 3).map(|it| it.1));
         for (number, path) in descriptors() {
             let link = fs::symlink_metadata(format!("/proc/self/fd/{number}"));
             let can_write = link.is_ok_and(|it| it.permissions().mode() & libc::S_IWUSR != 0);
-            if can_write && path.is_file() && !streams.contains(&path) && !is_exempt(&path, &here) {
+            if can_write && path.is_file() && !streams.contains(&path) && changed.contains(&path) {
                 // SAFETY: the descriptor stays open, and its owner still closes it.
                 #[allow(unsafe_code)]
                 unsafe {
