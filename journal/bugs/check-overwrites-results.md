@@ -14,3 +14,6 @@ Outputs go to a private place from the start: the first attempt left them to the
 **Cost.** A run copies each shared file that it updates in place, however large.
 
 **Test.** `python/tests/test_checked_files.py`.
+
+**What it made worse.** An independent tester (a model) found sound scripts that now fail the check: a rename between a real folder and a copy on another file system, a relative link that is made anew, and a listing of an output.
+Folders can still be changed too. The fix is kept, since those failures are loud, and the old bug overwrote results.

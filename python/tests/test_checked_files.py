@@ -43,3 +43,25 @@ def test_real_results_stay_as_they_are(tmp_path: Path, way: str) -> None:
     before = contents()
     run("run", "model.py", "--check", "--", results if way == "absolute" else way, 2, cwd=work)
     assert contents() == before
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Check beyond its folder")
+@pytest.mark.parametrize(
+    "line",
+    [
+        "mkdir -p new && rm latest && ln -s new latest && touch new/file && cat latest/file",
+        "chmod 700 old",
+    ],
+)
+def test_links_and_folders_are_copied_too(tmp_path: Path, line: str) -> None:
+    (old := tmp_path / "results/old").mkdir(parents=True)
+    old.chmod(0o755)
+    old.with_name("latest").symlink_to("old")
+    (work := tmp_path / "work").mkdir()
+    (work / "model.py").write_text(f"""import subprocess, stencil
+subprocess.run({line!r}, shell=True, check=True, cwd={str(old.parent)!r})
+with stencil.Job() as job:
+    job.launch(lambda u: None, stencil.write(job.grid((4,), (2,)).field("u")))
+""")
+    run("run", "model.py", "--check", cwd=work)
+    assert old.stat().st_mode & 0o777 == 0o755

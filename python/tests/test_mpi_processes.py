@@ -106,14 +106,13 @@ def test_a_removed_file_stays_shared_through_a_move_and_a_rollback(own_cluster, 
         job.end()
 
 
-@pytest.mark.parametrize("link", ["file", "folder", "absent"])
+@pytest.mark.parametrize("link", ["file", "folder"])
 def test_a_replay_fails_if_the_way_to_an_input_has_changed(own_cluster, tmp_path, link):
     for year in "1990", "1991":
         (tmp_path / year).mkdir()
         (tmp_path / year / "wind").write_text(year)
     path, target = ("now/wind", "{}") if link == "folder" else ("now", "{}/wind")
-    if link != "absent":
-        (tmp_path / "now").symlink_to(target.format(1990))
+    (tmp_path / "now").symlink_to(target.format(1990))
     # The first iteration never ends, so no checkpoint can come after the read.
     build_loop(tmp_path, before=f'close(open("{path}", 0)), mkdir("read", 0777), pause()')
     with running(own_cluster, tmp_path, ranks=1) as job:
@@ -123,6 +122,16 @@ def test_a_replay_fails_if_the_way_to_an_input_has_changed(own_cluster, tmp_path
         os.kill(wait_for(job.ranks)[0], signal.SIGKILL)
         assert job.driver.wait(PATIENCE_S) == 1
     assert "/now` has changed" in job.text("errors")
+
+
+def test_a_replay_may_find_an_input_that_was_awaited(own_cluster, tmp_path):
+    build_loop(tmp_path, before='mkdir(open("now", 0) < 0 ? "missed" : "found", 0777), pause()')
+    with running(own_cluster, tmp_path, ranks=1) as job:
+        wait_for((tmp_path / "missed").exists)
+        (tmp_path / "now").touch()
+        os.kill(wait_for(job.ranks)[0], signal.SIGKILL)
+        wait_for(lambda: (tmp_path / "found").exists() or job.driver.poll() is not None)
+        assert job.driver.poll() is None
 
 
 def test_no_unread_variable_reaches_an_export_or_the_log(tmp_path, monkeypatch):

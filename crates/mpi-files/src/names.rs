@@ -112,7 +112,6 @@ pub fn open(
             recorder.note_way(path)?;
             recorder.note_input(&target, is_writable)?
         }
-        Err(Errno::NOENT) if !flags.contains(OFlags::CREATE) => recorder.note_way(path)?,
         _ => {}
     }
     if flags.contains(OFlags::CREATE) {
