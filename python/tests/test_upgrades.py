@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 import xarray
-from support import HERE, Cluster
+from support import HERE, Cluster, start
 
 STORED = HERE / "clusters/upgraded"
 LANGUAGES = "py", "c", "f90"
@@ -26,6 +26,8 @@ def home(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> Ite
     lock = home.with_suffix(".lock")
     with open(lock, "r" if lock.exists() else "a") as turn:
         fcntl.flock(turn, fcntl.LOCK_EX)
+        # A run that was killed has left its cluster up, and `up` would take that for this one.
+        start("down", "--cluster", home / "lab").communicate()
         shutil.rmtree(home, ignore_errors=True)
         shutil.copytree(STORED, home)
         shutil.unpack_archive(STORED / f"{request.param}.tar.xz", home)
@@ -63,4 +65,5 @@ def test_every_job_goes_on_and_no_edited_one_does(home: Path) -> None:
                 assert fate == "exported" or cluster.job(name)["id"] == ids[name]
             for is_mean in False, True:
                 records = xarray.open_zarr(home / f"{fate}-{is_mean}", chunks=None).u[:, 0, 0]
-                assert records.values.tolist() == [it - is_mean / 2 for it in (3, 5, 7, 9, 11)]
+                wanted = [it - is_mean / 2 for it in (3, 5, 7, 9, 11)]
+                assert records.values.tolist() == wanted, (fate, cluster.job(f"py-{fate}"))
