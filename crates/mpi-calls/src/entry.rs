@@ -3,7 +3,6 @@
 
 use std::cell::RefCell;
 use std::mem::ManuallyDrop;
-use std::rc::Rc;
 
 use stencil_mpi_rank as rank;
 
@@ -37,22 +36,12 @@ thread_local! {
     /// A rank has one thread. This is never dropped, since exit handlers may call `MPI_Finalize`.
     static MPI: ManuallyDrop<RefCell<Mpi>> =
         ManuallyDrop::new(RefCell::new(Mpi::new(rank::rank(), rank::size(), Box::new(Streams))));
-    /// This takes its place while a program's operator runs.
-    static INNER: ManuallyDrop<RefCell<Option<Rc<RefCell<Mpi>>>>> =
-        const { ManuallyDrop::new(RefCell::new(None)) };
-}
-
-pub(crate) fn within_operator<T>(inner: Option<Rc<RefCell<Mpi>>>, run: impl FnOnce() -> T) -> T {
-    let outer = INNER.with(|it| it.replace(inner));
-    let result = run();
-    INNER.with(|it| it.replace(outer));
-    result
 }
 
 /// Runs the call of that name, and ends the job if it fails.
 pub fn enter<T>(name: &str, call: impl FnOnce(&mut Mpi) -> Result<T>) -> T {
     let result = MPI.with(|mpi| {
-        let inner = INNER.with(|it| it.borrow().clone());
+        let inner = crate::operator_scope::current();
         let mpi = inner.as_deref().unwrap_or(mpi);
         let mut mpi = mpi.try_borrow_mut().map_err(|_| "it was called within another MPI call")?;
         ensure!(

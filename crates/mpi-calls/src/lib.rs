@@ -27,6 +27,7 @@ mod heap;
 mod layout;
 mod matching;
 mod open_file;
+mod operator_scope;
 mod pending;
 mod reduction;
 mod section;

@@ -1,13 +1,10 @@
 //! Combines two ranks' values.
 
-use std::cell::RefCell;
-use std::rc::Rc;
-
+use crate::Result;
 use crate::arguments::UserFunction;
 use crate::elements::Operator;
 use crate::handles::Datatype;
 use crate::layout::Buffer;
-use crate::{Mpi, Result, entry};
 
 /// What an `MPI_Op` stands for.
 #[derive(Clone, Copy)]
@@ -16,14 +13,16 @@ pub(crate) enum Combiner {
     User(UserFunction),
 }
 
+/// Runs a program's own operator, and gives its calls something to act on.
+pub(crate) type OperatorScope = Box<dyn Fn(&dyn Fn() -> Vec<u8>) -> Vec<u8>>;
+
 /// An operator, with the shape of the values that it combines.
 pub(crate) struct Reduction {
     pub combiner: Combiner,
     pub datatype: Datatype,
     /// This rank's contribution.
     pub input: Buffer,
-    /// What the calls of a program's own operator act on.
-    pub inner: Option<Rc<RefCell<Mpi>>>,
+    pub scope: OperatorScope,
 }
 
 impl Reduction {
@@ -34,7 +33,7 @@ impl Reduction {
             Combiner::Predefined(operator) => operator,
             Combiner::User(function) => {
                 let apply = || self.input.apply(function, self.datatype.into(), [&left, &right]);
-                return Ok(entry::within_operator(self.inner.clone(), apply));
+                return Ok((self.scope)(&apply));
             }
         };
         let done = self.input.element().and_then(|it| it.combine(operator, &left, &mut right));

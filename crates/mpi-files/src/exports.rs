@@ -11,8 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::Mailbox;
-use crate::store::{Period, Store, entries, is_there, make_folder, number_for, sync, unless};
+use crate::store::{Period, Store, entries, is_there, make_folder, sync, unless};
 
 /// An attempt's number has its job's generation above this many bits.
 const ATTEMPT_BITS: u32 = u32::BITS;
@@ -61,7 +60,7 @@ pub(crate) fn enter(
 }
 
 /// The store's number for the first attempt of a job that has been [prepared](prepare).
-fn first_attempt(working_directory: &Path, first: u64, job: u64) -> Result<u64> {
+pub(crate) fn first_attempt(working_directory: &Path, first: u64, job: u64) -> Result<u64> {
     let store = Store::find(working_directory, first, 0)?;
     let jobs = entries(&store.root, "job").with_context(|| store.why_closed())?;
     let own = jobs.iter().find(|it| it.1.read_link().is_ok_and(|id| id == job.to_string()));
@@ -123,28 +122,6 @@ fn number(
         }
         least = number + 1;
     }
-}
-
-/// Notes that `job` has these `exports`, and will neither roll back to an epoch before
-/// `saved` nor export one. Each export has its series, in which it replaces the earlier ones.
-pub fn note_needs(
-    working_directory: &Path,
-    first: u64,
-    job: u64,
-    exports: &[(String, u64)],
-    saved: Option<u64>,
-) -> Result<()> {
-    let attempt = first_attempt(working_directory, first, job)?;
-    let root = Store::find(working_directory, first, attempt)?.root;
-    let exports = exports.iter().map(|it| ("export", number_for(it.0.as_ref()), it.1));
-    let saved = saved.map(|epoch| ("saved", generation_of(attempt), epoch));
-    for folder in Mailbox::find_open(&root, job)?.iter().chain([&root]) {
-        exports
-            .clone()
-            .chain(saved)
-            .try_for_each(|(kind, key, epoch)| mark(folder, kind, key, epoch))?;
-    }
-    Ok(())
 }
 
 pub(crate) fn mark(root: &Path, kind: &str, key: u64, epoch: u64) -> io::Result<()> {
@@ -238,6 +215,7 @@ pub fn forget(working_directory: &Path, first: u64) {
 mod tests {
     use super::*;
     use crate::roll_back;
+    use crate::store::number_for;
 
     #[test]
     fn a_lower_attempt_takes_over_after_a_recovery_and_a_lost_one_never_does() {

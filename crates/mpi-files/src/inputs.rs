@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -9,7 +10,6 @@ use anyhow::{Result, ensure};
 use stencil_model::files::Version;
 use stencil_paths::{Access, Versions};
 
-use crate::outputs;
 use crate::store::BLOCK_BYTES;
 
 /// Linux follows no more in one path.
@@ -46,7 +46,7 @@ pub fn turns(path: &Path) -> Vec<(PathBuf, Version)> {
         match next.read_link() {
             Ok(target) => {
                 if rustix::fs::access(&reached, rustix::fs::Access::WRITE_OK).is_ok() {
-                    turns.push((next, outputs::version_of_link(&target)));
+                    turns.push((next, version_of_link(&target)));
                 }
                 ahead.extend(target.iter().rev().map(PathBuf::from));
                 links += 1;
@@ -63,9 +63,22 @@ pub fn turns(path: &Path) -> Vec<(PathBuf, Version)> {
     turns
 }
 
+/// The version of what has this name, which may be a link or a folder.
+pub fn version_of_name(path: &Path) -> Version {
+    let of_link = path.read_link().map(|it| version_of_link(&it));
+    of_link.unwrap_or_else(|_| match path.is_dir() {
+        true => Version::Folder,
+        false => version(&Versions::default(), path, true),
+    })
+}
+
+pub fn version_of_link(target: &Path) -> Version {
+    Versions::hash(target.as_os_str().as_bytes()).expect("a slice can be read")
+}
+
 /// Fails if one of the [`turns`] has changed.
 pub fn check_turn(path: &Path, before: Version) -> Result<()> {
-    refuse_unless(outputs::version(path) == before, path)
+    refuse_unless(version_of_name(path) == before, path)
 }
 
 fn refuse_unless(is_same: bool, path: &Path) -> Result<()> {

@@ -27,6 +27,7 @@ mod merging;
 pub mod nameless;
 #[cfg(target_arch = "x86_64")]
 mod names;
+mod needs;
 mod notes;
 mod outputs;
 mod plan;
@@ -47,11 +48,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
 pub use descriptors::note_standard_streams;
-pub use exports::{
-    check_descent, forget, generation_of, note_needs, number_attempt, number_rollback, prepare,
-};
+pub use exports::{check_descent, forget, generation_of, number_attempt, number_rollback, prepare};
 pub use mailbox::{Mailbox, Variables};
 pub use merging::prune;
+pub use needs::note_needs;
 pub use plan::would_put_back;
 pub use recorder::Recorder;
 pub use undo::roll_back;

@@ -3,17 +3,15 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use stencil_model::files::Version;
-use stencil_paths::Versions;
 use stencil_paths::stores::is_in_folder;
 
-use crate::inputs;
+pub use crate::inputs::version_of_name as version;
 use crate::store::{entries, is_there};
 
 const NAMED_MAX: usize = 5;
@@ -103,16 +101,4 @@ pub fn join(mut faults: Vec<String>) -> String {
 /// another path.
 pub fn version_at(path: &Path) -> Version {
     if is_in_folder(path) { version(path) } else { Version::Absent }
-}
-
-pub fn version(path: &Path) -> Version {
-    let of_link = path.read_link().map(|it| version_of_link(&it));
-    of_link.unwrap_or_else(|_| match path.is_dir() {
-        true => Version::Folder,
-        false => inputs::version(&Versions::default(), path, true),
-    })
-}
-
-pub fn version_of_link(target: &Path) -> Version {
-    Versions::hash(target.as_os_str().as_bytes()).expect("a slice can be read")
 }

@@ -25,7 +25,6 @@ from typing import Any
 from stencil import _native
 from stencil._capture.origin import PACKAGE_FOLDER, is_listed, is_users_file
 from stencil._libraries.linking import dependencies
-from stencil._lints import syntax
 from stencil._shipping import file_contents, file_events, left_behind, unended
 from stencil.errors import Error, Refused
 
@@ -406,6 +405,9 @@ def _note_bare_descriptor(path: str | None) -> None:
 
 
 def _is_under_test_of_existence(frame: FrameType | None) -> bool:
+    # That imports NumPy, which `import stencil` must not.
+    from stencil._lints import syntax
+
     while frame:
         for node in (_is_users_file(frame.f_code.co_filename) and syntax.statements(frame)) or ():
             own = getattr(node, "items", []) if hasattr(node, "body") else [node]

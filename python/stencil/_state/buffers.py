@@ -15,6 +15,7 @@ import lzma
 import os
 import stat
 import sys
+import threading
 import weakref
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -24,6 +25,7 @@ from stencil._shipping import files
 
 _COMPRESSED = (gzip.GzipFile, bz2.BZ2File, lzma.LZMAFile)
 _LAYERS = (io.TextIOWrapper, *_COMPRESSED, io.BufferedWriter, io.BufferedRandom, io.FileIO)
+_listing_streams = threading.RLock()
 _Unit = tuple[ctypes.CDLL, Any]
 
 with files.unobserved():
@@ -244,13 +246,15 @@ def _c_streams() -> Iterator[int]:
     names = "_IO_iter_next", "_IO_iter_file", "__fbufsize"
     following, stream_at, buffer_size = (function(it, ctypes.c_void_p) for it in names)
     numbers = []
-    function("_IO_list_lock")()
-    try:
-        place = function("_IO_iter_begin")()
-        while place:
-            if buffer_size(stream := stream_at(place)):
-                numbers.append(_libc.fileno(ctypes.c_void_p(stream)))
-            place = following(place)
-    finally:
-        function("_IO_list_unlock")()
+    # A second thread would wait for the C library's lock while it held the interpreter's.
+    with _listing_streams:
+        function("_IO_list_lock")()
+        try:
+            place = function("_IO_iter_begin")()
+            while place:
+                if buffer_size(stream := stream_at(place)):
+                    numbers.append(_libc.fileno(ctypes.c_void_p(stream)))
+                place = following(place)
+        finally:
+            function("_IO_list_unlock")()
     yield from numbers

@@ -3,15 +3,17 @@
 use std::rc::Rc;
 
 use super::prelude::*;
+use crate::operator_scope::within_operator;
 use crate::pending::Pending;
-use crate::reduction::{Combiner, Reduction};
+use crate::reduction::{Combiner, OperatorScope, Reduction};
 
 fn reduction(mpi: &Mpi, (sendbuf, recvbuf, count, datatype, op): Operands) -> Result<Reduction> {
     let input =
         mpi.buffer(if sendbuf.is_in_place() { recvbuf } else { sendbuf }, count, datatype)?;
     let combiner = *mpi.operators.get(op)?;
     let inner = matches!(combiner, Combiner::User(_)).then(|| Rc::new(mpi.for_operator().into()));
-    Ok(Reduction { combiner, datatype, input, inner })
+    let scope: OperatorScope = Box::new(move |apply| within_operator(inner.clone(), apply));
+    Ok(Reduction { combiner, datatype, input, scope })
 }
 
 fn combine(mpi: &mut Mpi, reduction: &Reduction, comm: Comm) -> Result<Vec<u8>> {
