@@ -552,3 +552,6 @@ So a case that a file says remains may have ended, and a script that it names in
 - [Weights that came before a grid's coordinates went by position](weights-before-coordinates.md)
 - [Weights for a source half a cell away were accepted](weights-half-a-cell-away.md)
 - [A resume accepted a Zarr backup that lacked records](zarr-backup-lacks-records.md)
+- [A library's first use of a kernel withheld every restart point](library-withheld-restart-points.md)
+- [Two loops in two threads could deadlock as they began](two-loops-deadlock.md)
+- [The upgrade test joins a cluster that a killed run left up](upgrade-test-joins-a-leftover-cluster.md)

@@ -122,6 +122,7 @@ def _parse(source: str) -> ast.Module | None:
 def _compile(source: str) -> frozenset[CodeType]:
     try:
         with warnings.catch_warnings(action="ignore"):
-            return frozenset(nested(compile(source, "<source>", "exec", dont_inherit=True)))
+            # Python opens the file that is named if there is a syntax error.
+            return frozenset(nested(compile(source, os.devnull, "exec", dont_inherit=True)))
     except (SyntaxError, ValueError):
         return frozenset()

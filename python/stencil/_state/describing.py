@@ -48,6 +48,9 @@ def scripts_attributes(thing: Any) -> dict[str, Any]:
     """What a script keeps on a part of the job: a field's `attrs`, and attributes of its own."""
     kind: Any = type(thing)
     own = _names_used_by(kind) - {"attrs"}
+    if "__getattr__" in own:
+        # It keeps what it has been asked for, as a library does its kernels.
+        own |= {name for name, it in namespace(thing).items() if is_ours(it)}
     return {name: it for name, it in namespace(thing).items() if name[0] != "_" and name not in own}
 
 
