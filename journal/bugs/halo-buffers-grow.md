@@ -13,3 +13,6 @@
 **Not mended by it.** Halos that are in use still count for nothing in the bound, so wide ones and a save together pass it: 998 MiB of 825.
 
 **Test.** `test_halos_of_deep_and_flat_fields_do_not_make_a_worker_grow` in `python/tests/test_memory.py`.
+
+**The main job,** with all the fixes of commit 79dd176e: the ocean on seven workers of four cores, with 68 partitions of 16 MiB, 600 steps and a save every 5 s, three times in turn on an idle host.
+Goodput was 0.896, 0.891 and 0.892, against 0.853, 0.892 and 0.891 under 9819ecfa. All six digests were equal.
