@@ -8,6 +8,7 @@ from support import HERE, Cluster
 import stencil
 from stencil._capture import scratch
 from stencil._shipping import files
+from stencil._state import buffers
 
 for name in [name for name in os.environ if name.startswith("STENCIL_")]:
     del os.environ[name]
@@ -30,6 +31,12 @@ def no_compiled_code_from_other_tests():
 def no_uses_of_files_from_other_tests() -> None:
     """A job would take them for its own script's, and might refuse a second driver."""
     files._files.forget_losses()
+
+
+@pytest.fixture(autouse=True)
+def no_open_streams_from_other_tests() -> None:
+    """A library's stream stays open in this process, and would withhold later restart points."""
+    buffers._INHERITED.update(it.path for it in buffers._descriptors())
 
 
 def drop_large_files(folder: Path) -> None:

@@ -9,6 +9,7 @@ import itertools
 import linecache
 import os
 import sys
+import threading
 import time
 import warnings
 from collections.abc import Iterator
@@ -40,6 +41,15 @@ def statements(frame: FrameType) -> tuple[ast.AST, ...] | None:
     """The function, class or module that `frame` runs, and then each statement that it is in, from
     the outermost to the innermost. Returns None if its source is not known."""
     return _statements(frame.f_code, frame.f_code.co_filename, frame.f_lasti)
+
+
+_parsing = threading.RLock()
+
+
+def parse(source: str) -> ast.Module:
+    """Like `ast.parse`, which fails in CPython 3.11 if two threads are in it at once."""
+    with _parsing:
+        return ast.parse(source)
 
 
 def is_cell(frame: FrameType) -> bool:
@@ -113,7 +123,7 @@ def _may_have_been_edited(path: str) -> bool:
 def _parse(source: str) -> ast.Module | None:
     try:
         with warnings.catch_warnings(action="ignore"):
-            return ast.parse(source)
+            return parse(source)
     except (SyntaxError, ValueError):
         return None
 

@@ -60,7 +60,12 @@ def _kept_name(path: Path) -> Path:
 
 def open_paths() -> set[str]:
     """Those of the files that this process has open."""
-    return {os.path.realpath(it) for it in Path("/proc/self/fd").iterdir()}
+    paths = set()
+    for link in Path("/proc/self/fd").iterdir():
+        # Another thread may close it at any moment.
+        with suppress(FileNotFoundError):
+            paths.add(os.path.realpath(link))
+    return paths
 
 
 def meanings(name: str, saved_folder: str) -> list[str]:

@@ -36,7 +36,7 @@ def _suppresses(manager: Any) -> bool:
         return issubclass(kind, contextlib.suppress)
     try:
         source = textwrap.dedent(inspect.getsource(function))
-        nodes = [*syntax.walk_scope(ast.parse(source).body[0])]
+        nodes = [*syntax.walk_scope(syntax.parse(source).body[0])]
     except (OSError, SyntaxError):
         return True
     if is_generator:
