@@ -9,11 +9,10 @@ Found by the project's own review, and shown by an independent tester (a model),
 **Fix.** Every observer in a check sends a change of a file that the check has not made to a private copy (`crates/paths/src/shadow.rs`). New files are deleted after each run.
 Outputs go to a private place from the start: the first attempt left them to the observers, and a real store's chunks were still replaced.
 
-**What remains.** Static programs and unwatched folders are not covered. A shared folder cannot be renamed, and its listing still shows what a run has removed.
+**What remains.** Static programs and unwatched folders are not covered.
 
 **Cost.** A run copies each shared file that it updates in place, however large.
 
 **Test.** `python/tests/test_checked_files.py`.
 
-**What it made worse.** An independent tester (a model) found sound scripts that now fail the check: a rename between a real folder and a copy on another file system, a relative link that is made anew, and a listing of an output.
-Folders can still be changed too. The fix is kept, since those failures are loud, and the old bug overwrote results.
+**What it made worse.** [Some sound scripts failed the check](check-fails-sound-scripts.md).

@@ -1,5 +1,6 @@
 """`stencil run --check` changes none of the user's files, however the script reaches them."""
 
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -45,23 +46,45 @@ def test_real_results_stay_as_they_are(tmp_path: Path, way: str) -> None:
     assert contents() == before
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Check beyond its folder")
-@pytest.mark.parametrize(
-    "line",
-    [
-        "mkdir -p new && rm latest && ln -s new latest && touch new/file && cat latest/file",
-        "chmod 700 old",
-    ],
-)
-def test_links_and_folders_are_copied_too(tmp_path: Path, line: str) -> None:
-    (old := tmp_path / "results/old").mkdir(parents=True)
-    old.chmod(0o755)
-    old.with_name("latest").symlink_to("old")
-    (work := tmp_path / "work").mkdir()
-    (work / "model.py").write_text(f"""import subprocess, stencil
-subprocess.run({line!r}, shell=True, check=True, cwd={str(old.parent)!r})
+RESHUFFLE = """
+import glob, os, shutil, subprocess, sys
+from pathlib import Path
+import stencil
+
+out = Path(sys.argv[1])
+(out / "draft").write_text("new")
+os.replace(out / "answer", out / "answer.bak")
+os.replace(out / "draft", out / "answer")
+line = "mkdir new && rm latest && ln -s new latest && touch new/file && cat latest/file"
+subprocess.run(line + " && chmod 700 kept", shell=True, check=True, cwd=out)
+os.rename(out / "new", out / "done")
+os.rename(out / "old", out / "older")
+assert (out / "older/deep/file").read_text() == "real"
+shutil.rmtree(out / "gone")
 with stencil.Job() as job:
-    job.launch(lambda u: None, stencil.write(job.grid((4,), (2,)).field("u")))
-""")
-    run("run", "model.py", "--check", cwd=work)
-    assert old.stat().st_mode & 0o777 == 0o755
+    job.launch(lambda u: None, stencil.write(u := job.grid((4,), (2,)).field("u")))
+    job.output(out / "u.zarr", u).write()
+assert glob.glob(f"{out}/*.zarr/zarr.json") == [f"{out}/u.zarr/zarr.json"]
+kinds = {it.name: it.is_dir(follow_symlinks=False) for it in os.scandir(out)}
+assert sorted(it for it in kinds if kinds[it]) == ["done", "kept", "older", "u.zarr"]
+assert sorted(it for it in kinds if not kinds[it]) == ["answer", "answer.bak", "latest"]
+assert [(out / it).read_text() for it in ("answer", "answer.bak")] == ["new", "real"]
+"""
+
+
+@pytest.mark.parametrize("disk", [None, "/dev/shm"])
+def test_links_and_folders_are_copied_too(tmp_path: Path, disk: str | None) -> None:
+    def contents() -> dict[Path, tuple[int, bytes | bool]]:
+        found = results.rglob("*")
+        return {it: (it.lstat().st_mode, it.is_file() and it.read_bytes()) for it in found}
+
+    with tempfile.TemporaryDirectory(dir=disk) as name:
+        results = Path(name)
+        for file in "answer", "old/deep/file", "gone/deep/file", "kept/file":
+            (results / file).parent.mkdir(parents=True, exist_ok=True)
+            (results / file).write_text("real")
+        (results / "latest").symlink_to("old")
+        (tmp_path / "model.py").write_text(RESHUFFLE)
+        before = contents()
+        run("run", "model.py", "--check", "--", results, cwd=tmp_path)
+        assert contents() == before

@@ -11,15 +11,15 @@ use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType};
 use rustix::rand::{GetRandomFlags, getrandom};
 
-use crate::exemptions::{is_exempt, may_hold_data, resolve};
+use crate::exemptions::{self, is_exempt, may_hold_data};
 use crate::library::{self, Functions};
-use crate::shadow;
+use crate::shadow::{self, resolve};
 use crate::wire::{Access, Answer, Call, Message, Notice, RawCall};
 
 /// Room for three paths.
 const MESSAGE_BYTES_MAX: usize = 16 << 10;
 /// As in Linux.
-const LINKS_MAX: usize = 40;
+pub(crate) const LINKS_MAX: usize = 40;
 
 /// Decides on calls. Its own calls are not observed. The caller waits, and may hold any lock.
 pub trait Handler: Send + 'static {
@@ -185,7 +185,7 @@ fn decide(call: &RawCall<'_>, given: &Path, pid: u32, handler: &mut dyn Handler)
         path = resolve(given);
     }
     // The caller's own path cannot lead through a link that lies where the handler has sent it.
-    let mut is_diverted = false;
+    let mut is_diverted = shadow::is_in_check() && path != exemptions::resolve(given);
     for _ in 0..LINKS_MAX {
         let is_past_link = follows_link && access.is_change() && path.is_symlink();
         let access = if is_past_link { Access::Look } else { access };
@@ -200,7 +200,7 @@ fn decide(call: &RawCall<'_>, given: &Path, pid: u32, handler: &mut dyn Handler)
         let place = match &answer {
             Answer::Through(gate) if is_diverted => return Answer::Redirect(gate.to(&path)),
             Answer::Deny(_) | Answer::Through(_) => return answer,
-            Answer::Redirect(other) if resolve(other) != *other => {
+            Answer::Redirect(other) if exemptions::resolve(other) != *other => {
                 (path, is_diverted) = (resolve(other), true);
                 continue;
             }

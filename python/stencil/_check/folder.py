@@ -45,11 +45,25 @@ def copy(real: Path, root: Path) -> tuple[Path, list[str]]:
 def forget_changes(temporary: Path) -> None:
     """Undoes what a run has done outside its copy, as noted by `crates/paths/src/shadow.rs`."""
     for made in sorted((it.readlink() for it in _entries(temporary / "made")), reverse=True):
-        with suppress(OSError):
-            made.rmdir() if made.is_dir() and not made.is_symlink() else made.unlink()
-    for kind in "made", "covered", "copies":
+        _remove(made, temporary / "moved")
+    for store in {it.readlink() for it in _entries(temporary / "stores")} - {temporary}:
+        shutil.rmtree(store, ignore_errors=True)
+    with suppress(OSError):
+        (temporary / "adjusted").rmdir()
+    for kind in "made", "moved", "covered", "stores", "copies", "listings", "adjusted":
         shutil.rmtree(temporary / kind, ignore_errors=True)
         (temporary / kind).mkdir()
+
+
+def _remove(made: Path, moved: Path) -> None:
+    """A folder stays if anyone else has put something into it."""
+    with suppress(OSError):
+        if made.is_symlink() or not made.is_dir():
+            return made.unlink()
+        for entry in _entries(made):
+            if (moved / f"{entry.lstat().st_dev}-{entry.lstat().st_ino}").is_symlink():
+                _remove(entry, moved)
+        made.rmdir()
 
 
 def _entries(folder: Path) -> list[Path]:
