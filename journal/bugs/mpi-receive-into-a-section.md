@@ -6,11 +6,12 @@
 
 **Cause:** Fortran passed a copy of the section, which was gone when the message came.
 
-**Fix:** In the modules `mpi` and `mpi_f08`, each call that writes to a buffer after it has returned takes a descriptor of the array, and
-writes to the section itself. `mpif.h` declares no interfaces, so the library cannot tell a copy there.
+**Fix:** The library replaces the routine with which gfortran copies a section back, and moves each waiting buffer with the copy.
+`stencil mpif90` tells the compiler to call that routine even when it optimises. That covers `mpif.h`, and sections that are given to a program's own wrappers.
 
-**Cost:** It needs gfortran 8 or later. A wrapper can no longer pass a `type(*)` array of assumed size to those calls.
+**Cost:** It needs gfortran 8 or later. Copies of sections are no longer inlined, which has not been timed.
 
-**Test:** `test_fortran_receives_into_sections_and_sums_its_widest_reals`, in `python/tests/test_mpi_builds.py`.
+**Test:** `test_fortran_receives_into_sections_and_sums_its_widest_reals` and `test_a_receive_follows_a_section_through_wrappers`, in `python/tests/test_mpi_builds.py`.
 
-**What failed:** A component of an array of a derived type is still copied, even through a pointer, and nothing marks the copy.
+**What failed:** The first fix had the modules pass descriptors. It missed `mpif.h` and wrappers, and an independent tester (a model) found that wrappers with a `type(*)` buffer no longer compiled.
+A component of an array of a derived type, such as `cells%heat`, defeated both fixes. gfortran copies it in a loop of its own, even for a descriptor, and nothing marks the copy.

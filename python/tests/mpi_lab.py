@@ -29,11 +29,11 @@ int main(int argc, char **argv) {{
 """
 
 
-def build(folder: Path, source: str, name: str = "model.c") -> None:
+def build(folder: Path, source: str, name: str = "model.c", *options: str) -> None:
     (folder / name).write_text(source)
     wrapper = "mpicc" if name.endswith(".c") else "mpif90"
     variables = os.environ | {"XDG_CACHE_HOME": str(folder.parent / "mpi-cache")}
-    run(wrapper, name, "-o", "model", cwd=folder, env=variables)
+    run(wrapper, *options, name, "-o", "model", cwd=folder, env=variables)
 
 
 def build_loop(

@@ -112,6 +112,39 @@ def test_fortran_receives_into_sections_and_sums_its_widest_reals(tmp_path, star
     assert reference(tmp_path)[0].split() == ["T"] * 22
 
 
+WRAPPERS = """
+integer :: a(3, 4) = 0, b(4) = [1, 2, 3, 4], c(2, 8) = 0, d(2, 4) = 0, r(3), e, n
+call MPI_Init(e)
+call unchecked(a(2, :))
+call every_other(c(2, :))
+call MPI_Irecv(d(1, :), 4, MPI_INTEGER, 0, 0, MPI_COMM_SELF, r(3), e)
+do n = 1, 3
+  call MPI_Send(b, 4, MPI_INTEGER, 0, 0, MPI_COMM_SELF, e)
+end do
+call MPI_Waitall(3, r, MPI_STATUSES_IGNORE, e)
+print *, all(a(2, :) == b), all(c(2, 2::2) == b), all(d(1, :) == b), sum(a) + sum(c) + sum(d) == 30
+call MPI_Finalize(e)
+contains
+subroutine unchecked(into)
+  type(*) :: into(*)
+  call MPI_Irecv(into, 4, MPI_INTEGER, 0, 0, MPI_COMM_SELF, r(1), e)
+end subroutine
+subroutine every_other(into)
+  integer :: into(8)
+  call MPI_Irecv(into(2::2), 4, MPI_INTEGER, 0, 0, MPI_COMM_SELF, r(2), e)
+end subroutine
+end
+"""
+
+
+@pytest.mark.parametrize("options", ["-O0 -static-libgfortran", "-O2"])
+@pytest.mark.parametrize("start", ["use mpi", "include 'mpif.h'"])
+def test_a_receive_follows_a_section_through_wrappers(tmp_path, start, options):
+    source = WRAPPERS if start == "use mpi" else WRAPPERS.replace("type(*)", "integer")
+    build(tmp_path, start + source, "model.f90", *options.split())
+    assert reference(tmp_path)[0].split() == ["T"] * 8
+
+
 ASKS = """
 void add(void *left, void *right, int *count, MPI_Datatype *type) {
     MPI_Type_size(*type, &step), *(int *)right += *(int *)left + step;

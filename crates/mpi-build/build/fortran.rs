@@ -53,10 +53,9 @@ pub fn module(calls: &[Call], handles: Handles) -> String {
         lines.push(USER_FUNCTION.into());
     }
     lines.extend(declare_constants(handles));
-    for call in calls {
-        let generic = if call.name_in_modules() == call.name { "" } else { &call.name };
-        lines.push(format!("interface {generic}\n{}\nend interface", interface(call, handles)));
-    }
+    lines.extend(
+        calls.iter().map(|it| format!("interface\n{}\nend interface", interface(it, handles))),
+    );
     format!("{}\ncontains\n{}\nend module\n", lines.join("\n"), procedures.join("\n"))
 }
 
@@ -102,18 +101,16 @@ fn interface(call: &Call, handles: Handles) -> String {
     }
     let names = String::from_iter(call.fortran_parameters().map(|it| format!("{}, &\n", it.name)));
     let declarations =
-        String::from_iter(call.fortran_parameters().map(|it| declare(call, it, handles) + "\n"));
+        String::from_iter(call.fortran_parameters().map(|it| declare(it, handles) + "\n"));
     let optional = if handles == Handles::Types { ", optional" } else { "" };
     format!(
         "subroutine {}({names}ierror)\nimport\n{declarations}integer{optional} :: ierror\nend subroutine",
-        call.name_in_modules()
+        call.name
     )
 }
 
-fn declare(call: &Call, parameter: &Parameter, handles: Handles) -> String {
-    let Parameter { name, wrapper, base } = parameter;
+fn declare(Parameter { name, wrapper, base }: &Parameter, handles: Handles) -> String {
     let kind = match &**base {
-        _ if call.writes_later(parameter) => return format!("type(*), target :: {name}(..)"),
         "Choice" | "OutChoice" => {
             return format!(
                 "!GCC$ ATTRIBUTES NO_ARG_CHECK :: {name}\ntype(*), target :: {name}(*)"

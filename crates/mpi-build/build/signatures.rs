@@ -28,16 +28,9 @@ pub struct Parameter {
 }
 
 impl Call {
-    /// Whether it writes to this buffer after it has returned. For an array section, Fortran would
-    /// pass a copy that is gone by then, so the modules have it pass a descriptor.
+    /// Whether it writes to this buffer after it has returned.
     pub fn writes_later(&self, parameter: &Parameter) -> bool {
         parameter.base == "OutChoice" && self.parameters.iter().any(|it| it.base == "Request")
-    }
-
-    /// The procedure for which its name stands in Fortran's modules.
-    pub fn name_in_modules(&self) -> String {
-        let takes_descriptor = self.parameters.iter().any(|it| self.writes_later(it));
-        format!("{}{}", self.name, if takes_descriptor { "_described" } else { "" })
     }
 
     pub fn fortran_parameters(&self) -> impl Iterator<Item = &Parameter> {

@@ -2,18 +2,17 @@
 
 use crate::signatures::{Call, Parameter};
 
-/// Defines a call's symbols. Fortran's three bindings can share one, since a handle of `mpi_f08`
+/// Defines a call's two symbols. Fortran's three bindings share one, since a handle of `mpi_f08`
 /// is laid out as an integer, and an absent `ierror` is passed as a null pointer.
 pub fn define(call: &Call) -> String {
     let [mut c, mut fortran, mut lengths] = [const { String::new() }; 3];
-    let [mut from_c, mut from_fortran, mut from_modules] = [const { Vec::new() }; 3];
+    let (mut from_c, mut from_fortran) = (Vec::new(), Vec::new());
     for parameter @ Parameter { name, wrapper, base } in &call.parameters {
         let whole = wrapper.as_ref().map_or(base.clone(), |it| format!("{it}<{base}>"));
         c += &format!("{name}: <{whole} as Argument>::C, ");
         from_c.push(format!("<{whole}>::from_c({name})"));
         if base == "OnlyInC" {
             from_fortran.push(base.clone());
-            from_modules.push(base.clone());
             continue;
         }
         fortran += &format!("{name}: *mut u8, ");
@@ -22,15 +21,11 @@ pub fn define(call: &Call) -> String {
             length = format!("{name}_length");
             lengths += &format!("{length}: usize, ");
         }
-        let plain = format!("<{whole}>::from_fortran({name}, {length})");
-        from_modules.push(match call.writes_later(parameter) {
-            true => format!("Choice::described({name})"),
-            false => plain.clone(),
-        });
-        from_fortran.push(plain);
+        let later = if call.writes_later(parameter) { ".written_later()" } else { "" };
+        from_fortran.push(format!("<{whole}>::from_fortran({name}, {length}){later}"));
     }
     let Call { name, path, .. } = call;
-    let [run_c, run_fortran, run_modules] = [from_c, from_fortran, from_modules]
+    let [run_c, run_fortran] = [from_c, from_fortran]
         .map(|values| group(&values, &call.widths))
         .map(|arguments| format!("super::enter({name:?}, |mpi| calls::{path}(mpi, {arguments}))"));
     let (head, lower) = ("#[unsafe(no_mangle)] unsafe extern \"C\" fn", name.to_lowercase());
@@ -39,19 +34,12 @@ pub fn define(call: &Call) -> String {
             "{head} {name}() -> f64 {{ {run_c} }} {head} {lower}_() -> f64 {{ {run_c} }}\n"
         );
     }
-    let subroutine = |name: &str, run: &str| {
-        format!(
-            "{head} {name}_({fortran} ierror: *mut i32, {lengths}) {{
-                unsafe {{ {run}; <Out<i32>>::from_c(ierror).set(0) }}
-            }}\n"
-        )
-    };
-    let mut all = format!("{head} {name}({c}) -> i32 {{ unsafe {{ {run_c} }}; 0 }}\n");
-    all += &subroutine(&lower, &run_fortran);
-    if run_modules != run_fortran {
-        all += &subroutine(&call.name_in_modules().to_lowercase(), &run_modules);
-    }
-    all
+    format!(
+        "{head} {name}({c}) -> i32 {{ unsafe {{ {run_c} }}; 0 }}
+        {head} {lower}_({fortran} ierror: *mut i32, {lengths}) {{
+            unsafe {{ {run_fortran}; <Out<i32>>::from_c(ierror).set(0) }}
+        }}\n"
+    )
 }
 
 /// Joins the parameters' values into the Rust function's arguments.

@@ -97,6 +97,12 @@ impl Compiler {
             .or_else(|error| if self.folder.exists() { Ok(()) } else { Err(error) })
     }
 
+    /// gfortran does from version 10 on, when it optimises.
+    fn inlines_copies(&self) -> io::Result<bool> {
+        let options = Command::new(&self.program).arg("--help=fortran").output()?.stdout;
+        Ok(String::from_utf8_lossy(&options).contains("-finline-arg-packing"))
+    }
+
     /// The folder of `mpi.h` and `mpif.h`.
     pub fn include_folder(&self) -> &Path {
         &self.folder
@@ -111,7 +117,12 @@ impl Compiler {
             return Err(io::Error::other(why));
         }
         let mut command = Command::new(&self.program);
-        command.arg(format!("-I{}", self.folder.display())).args(arguments);
+        command.arg(format!("-I{}", self.folder.display()));
+        // The library must see each copy of a section go back (`mpi-calls/src/section.rs`).
+        if self.language == Language::Fortran && self.inlines_copies()? {
+            command.arg("-fno-inline-arg-packing");
+        }
+        command.args(arguments);
         // A line such as `-v` has no input, and the library must not become one.
         let is_query = matches!(arguments, [only] if only.as_encoded_bytes().starts_with(b"-"));
         if find(OPTIONS_WITHOUT_LIBRARY).is_none() && !is_query {

@@ -8,7 +8,6 @@ use std::ffi::CStr;
 use crate::Result;
 use crate::constants::{ANY_SOURCE, ANY_TAG, STATUS_SIZE, UNDEFINED};
 use crate::handles::Handle;
-use crate::section::Section;
 
 /// Storage whose addresses stand for `MPI_BOTTOM`, `MPI_IN_PLACE`, `MPI_UNWEIGHTED`,
 /// `MPI_STATUS_IGNORE`, `MPI_STATUSES_IGNORE` and `MPI_WEIGHTS_EMPTY`, in that order.
@@ -56,7 +55,7 @@ macro_rules! argument {
 argument!([T: Value] T, |it: T| it, |at, _| Out(at.cast::<T>()).get());
 argument!([T] Out<T>, |it: *mut T| Self(it), |at, _| Self(at.cast()));
 argument!([T] Array<T>, |it: *mut T| Self(it), |at, _| Self(at.cast()));
-argument!([] Choice, |it: *mut u8| Self(it, None), |at, _| Self(at, None));
+argument!([] Choice, |it: *mut u8| Self(it, false), |at, _| Self(at, false));
 argument!([] Text, |it: *mut u8| Self(it, None), |at, length| Self(at, Some(length)));
 argument!([] OutIndex, |it: *mut i32| Self(Out(it), 0), |at, _| Self(Out(at.cast()), 1));
 argument!([] OldAint, |it: Aint| Self(it), |at, _| Self(Out(at.cast::<i32>()).get() as Aint));
@@ -177,21 +176,18 @@ impl OutIndex {
     }
 }
 
-/// The address of data of any type, and that of its Fortran descriptor if it came with one.
+/// The address of data of any type, and whether that may move before the call has written to it.
 #[derive(Clone, Copy)]
-pub struct Choice(*mut u8, Option<*const u8>);
+pub struct Choice(*mut u8, bool);
 
 impl Choice {
-    /// # Safety
-    /// The address must be that of a descriptor, for as long as the call lasts.
-    pub unsafe fn described(descriptor: *const u8) -> Self {
-        // SAFETY: the caller's promise.
-        Self(unsafe { Section::read(descriptor) }.0, Some(descriptor))
+    /// For a buffer that Fortran gives to a nonblocking call. It may be a section's brief copy.
+    pub fn written_later(self) -> Self {
+        Self(self.0, true)
     }
 
-    pub(crate) fn section(self) -> Option<Section> {
-        // SAFETY: whoever made this vouched for the address.
-        unsafe { Section::read(self.1?) }.1
+    pub(crate) fn may_move(self) -> bool {
+        self.1
     }
 
     pub(crate) fn is_in_place(self) -> bool {

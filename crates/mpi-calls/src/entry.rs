@@ -77,5 +77,11 @@ mod symbols {
         unsafe { stencil_mpi_rank::read_variable(name) }
     }
 
+    /// Replaces gfortran's own, with which a caller takes back the copy of a section.
+    #[unsafe(no_mangle)]
+    unsafe extern "C" fn _gfortran_internal_unpack(descriptor: *const u8, copy: *const u8) {
+        unsafe { crate::section::copy_back(descriptor, copy) }
+    }
+
     include!(env!("STENCIL_MPI_SYMBOLS"));
 }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use crate::Result;
 use crate::arguments::{Choice, UserFunction};
 use crate::elements::Element;
-use crate::section::Section;
+use crate::section::Moves;
 
 /// Where the bytes of one item of a datatype lie. A message holds them packed, in this order.
 #[derive(Clone, Default)]
@@ -104,31 +104,31 @@ pub(crate) struct Buffer {
     address: *mut u8,
     count: usize,
     layout: Rc<Layout>,
-    /// If the items are the elements of a section, then that, and the address of its first.
-    section: Option<Rc<(Section, *mut u8)>>,
+    moves: Option<Rc<Moves>>,
 }
 
 impl Buffer {
     pub fn new(data: Choice, count: usize, layout: Rc<Layout>) -> Result<Self> {
         let address = data.address()?;
-        Ok(Self { address, count, layout, section: data.section().map(|it| (it, address).into()) })
+        Ok(Self { address, count, layout, moves: data.may_move().then(|| Moves::follow(address)) })
+    }
+
+    fn moved(&self) -> Option<&Moves> {
+        self.moves.as_deref().filter(|it| it.has_any())
     }
 
     fn dense_start(&self) -> Option<*mut u8> {
-        let start = self.layout.dense_start(self.count).filter(|_| self.section.is_none())?;
+        let start = self.layout.dense_start(self.count).filter(|_| self.moved().is_none())?;
         Some(self.address.wrapping_offset(start))
     }
 
     /// Visits the address and length of each range, in the order of a message.
     fn for_each_run(&self, mut visit: impl FnMut(*mut u8, usize)) {
         let (layout, at) = (&self.layout, |start| self.address.wrapping_offset(start));
-        match self.section.as_deref() {
+        match self.moved() {
             None => layout.for_each_run(self.count, |start, length| visit(at(start), length)),
-            Some((section, first)) => layout.for_each_run(self.count, |start, length| {
-                let start = at(start).addr().wrapping_sub(first.addr());
-                section.for_each_run(start, length, |at, length| {
-                    visit(first.wrapping_offset(at), length)
-                })
+            Some(moves) => layout.for_each_run(self.count, |start, length| {
+                moves.for_each_run(at(start), length, &mut visit)
             }),
         }
     }
@@ -195,7 +195,7 @@ impl Buffer {
         let mut storage = [(); 2].map(|()| vec![0_u128; most.abs_diff(least).div_ceil(16)]);
         let [left, right] = [0, 1].map(|side| {
             let address = storage[side].as_mut_ptr().cast::<u8>().wrapping_offset(-least);
-            let copy = Self { address, section: None, ..self.clone() };
+            let copy = Self { address, moves: None, ..self.clone() };
             copy.unpack(values[side]);
             copy
         });

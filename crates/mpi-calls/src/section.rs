@@ -1,7 +1,14 @@
 //! A Fortran array whose elements are not next to each other, such as `a(1, :)`.
+//!
+//! gfortran passes a copy of it, which it copies back and frees as the call returns. A nonblocking
+//! call writes later, so its buffer must move back with the copy.
 #![allow(unsafe_code)]
 
-/// How gfortran, from version 8 on, passes an array of any rank. Its axes follow.
+use std::cell::{Cell, RefCell};
+use std::mem::ManuallyDrop;
+use std::rc::{Rc, Weak};
+
+/// How gfortran, from version 8 on, describes an array. Its axes follow.
 #[repr(C)]
 struct Descriptor {
     first: *mut u8,
@@ -10,12 +17,14 @@ struct Descriptor {
     _version: i32,
     rank: u8,
     _kind: [u8; 3],
-    /// The unit of the strides, in bytes.
-    span: isize,
+    _span: isize,
 }
 
 #[derive(Clone)]
-pub(crate) struct Section {
+struct Section {
+    first: *mut u8,
+    /// The address of its copy.
+    copy: usize,
     /// The length of each stretch that has no gap.
     run_bytes: usize,
     /// The count and the stride in bytes of each axis along which those repeat, the fastest first.
@@ -23,35 +32,13 @@ pub(crate) struct Section {
 }
 
 impl Section {
-    /// The address of a described array's first element, and where the others lie if there are gaps.
-    ///
-    /// # Safety
-    /// The address must be that of a descriptor.
-    pub unsafe fn read(descriptor: *const u8) -> (*mut u8, Option<Self>) {
-        let descriptor = descriptor.cast::<Descriptor>();
-        // SAFETY: the caller's promise. Each axis is a stride and two bounds.
-        let (it, axes): (_, &[[isize; 3]]) = unsafe {
-            let axes = descriptor.add(1).cast();
-            (&*descriptor, std::slice::from_raw_parts(axes, (*descriptor).rank.into()))
-        };
-        let mut section = Self { run_bytes: it.element_bytes, axes: Vec::new() };
-        for &[stride, lower, upper] in axes {
-            let (count, stride) = (upper - lower + 1, stride * it.span.max(it.element_bytes as _));
-            // An array of assumed size has no gaps, and gives a negative count.
-            if count < 1 || it.element_bytes == 0 {
-                return (it.first, None);
-            } else if section.axes.is_empty() && stride == section.run_bytes as isize {
-                section.run_bytes *= count as usize;
-            } else if count > 1 {
-                section.axes.push((count as usize, stride));
-            }
-        }
-        (it.first, Some(section).filter(|it| !it.axes.is_empty()))
+    fn bytes(&self) -> usize {
+        self.axes.iter().fold(self.run_bytes, |bytes, it| bytes * it.0)
     }
 
-    /// Visits the real offset and length of each part of a range of the elements' bytes.
-    pub fn for_each_run(&self, start: usize, length: usize, mut visit: impl FnMut(isize, usize)) {
-        let (mut at, end) = (start, start + length);
+    /// Visits the real address and length of each part of a range of the copy.
+    fn for_each_run(&self, start: usize, length: usize, mut visit: impl FnMut(*mut u8, usize)) {
+        let (mut at, end) = (start - self.copy, start - self.copy + length);
         while at < end {
             let (mut run, within) = (at / self.run_bytes, at % self.run_bytes);
             let (mut offset, length) = (within as isize, (self.run_bytes - within).min(end - at));
@@ -59,8 +46,88 @@ impl Section {
                 offset += (run % count) as isize * stride;
                 run /= count;
             }
-            visit(offset, length);
+            visit(self.first.wrapping_offset(offset), length);
             at += length;
         }
     }
+}
+
+/// Where a buffer has gone. There are several moves if it was a section of a section's copy.
+pub(crate) struct Moves {
+    start: Cell<usize>,
+    sections: RefCell<Vec<Section>>,
+}
+
+thread_local! {
+    /// This is never dropped, since exit handlers may copy sections.
+    static FOLLOWED: ManuallyDrop<RefCell<Vec<Weak<Moves>>>> = ManuallyDrop::default();
+}
+
+impl Moves {
+    pub fn follow(start: *mut u8) -> Rc<Self> {
+        let moves = Rc::new(Self { start: start.addr().into(), sections: RefCell::default() });
+        FOLLOWED.with(|followed| {
+            let mut followed = followed.borrow_mut();
+            if followed.len() == followed.capacity() {
+                followed.retain(|it| it.strong_count() > 0);
+            }
+            followed.push(Rc::downgrade(&moves));
+        });
+        moves
+    }
+
+    pub fn has_any(&self) -> bool {
+        !self.sections.borrow().is_empty()
+    }
+
+    /// Visits the present address and length of each part of a range that the call was given.
+    pub fn for_each_run(&self, start: *mut u8, length: usize, visit: Visit<'_>) {
+        visit_moved(&self.sections.borrow(), start, length, visit);
+    }
+}
+
+type Visit<'a> = &'a mut dyn FnMut(*mut u8, usize);
+
+fn visit_moved(sections: &[Section], start: *mut u8, length: usize, visit: Visit<'_>) {
+    let Some((section, later)) = sections.split_first() else { return visit(start, length) };
+    section.for_each_run(start.addr(), length, |at, length| visit_moved(later, at, length, visit));
+}
+
+/// Copies a section's elements back, and moves each buffer that begins among them.
+///
+/// # Safety
+/// The addresses must be those of a descriptor, and of a copy of what that describes.
+#[cfg_attr(not(mpi_library), allow(dead_code))]
+pub(crate) unsafe fn copy_back(descriptor: *const u8, mut copy: *const u8) {
+    let descriptor = descriptor.cast::<Descriptor>();
+    // SAFETY: the caller's promise. Each axis is a stride and two bounds.
+    let (it, axes): (_, &[[isize; 3]]) = unsafe {
+        let axes = descriptor.add(1).cast();
+        (&*descriptor, std::slice::from_raw_parts(axes, (*descriptor).rank.into()))
+    };
+    if copy.is_null() || copy == it.first || axes.iter().any(|[_, lower, upper]| upper < lower) {
+        return;
+    }
+    let (first, run_bytes) = (it.first, it.element_bytes);
+    let mut section = Section { first, copy: copy.addr(), run_bytes, axes: Vec::new() };
+    for &[stride, lower, upper] in axes {
+        let (count, stride) = (upper.abs_diff(lower) + 1, stride * it.element_bytes as isize);
+        if section.axes.is_empty() && stride == section.run_bytes as isize {
+            section.run_bytes *= count;
+        } else if count > 1 {
+            section.axes.push((count, stride));
+        }
+    }
+    section.for_each_run(section.copy, section.bytes(), |at, length| {
+        // SAFETY: the caller's promise.
+        unsafe { at.copy_from(copy, length) };
+        copy = copy.wrapping_add(length);
+    });
+    FOLLOWED.with(|followed| {
+        let is_inside = |it: &Rc<Moves>| (section.copy..copy.addr()).contains(&it.start.get());
+        for moves in followed.borrow().iter().filter_map(Weak::upgrade).filter(is_inside) {
+            section.for_each_run(moves.start.get(), 1, |at, _| moves.start.set(at.addr()));
+            moves.sections.borrow_mut().push(section.clone());
+        }
+    });
 }
