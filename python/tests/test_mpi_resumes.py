@@ -173,6 +173,25 @@ def test_a_cluster_that_is_put_back_from_a_copy_rolls_the_files_back(own_cluster
     assert_is_whole(job)
 
 
+def test_an_export_that_no_driver_saw_outlasts_a_retry(own_cluster, tmp_path):
+    stops = '; if (!access("stop", F_OK)) mkdir("stopped", 0777), pause()'
+    build_loop(tmp_path, **APPENDS | {"each": APPENDS["each"] + stops})
+    with running(own_cluster, tmp_path, saving=RARELY) as job:
+        advance(job)
+        own_cluster.run("export", "job", tmp_path / "export")
+        (tmp_path / "stop").touch()
+        wait_for((tmp_path / "stopped").exists)
+    (tmp_path / "stop").unlink()
+    os.kill(job.ranks()[0], signal.SIGBUS)
+    wait_for(lambda: own_cluster.job("job")["state"] == "failed")
+    own_cluster.run("retry", "job")
+    with running(own_cluster, tmp_path, saving=RARELY) as job:
+        advance(job)
+        job.end()
+    resume(job, tmp_path / "export")
+    assert_is_whole(job)
+
+
 def test_an_export_just_before_a_failure_outlasts_the_retry(own_cluster, tmp_path):
     build_loop(tmp_path, **APPENDS)
     with running(own_cluster, tmp_path, saving=RARELY) as job:

@@ -405,7 +405,7 @@ impl Job {
     }
 
     /// The failed job as it would be retried. What was not committed is dropped, so a fixed driver may
-    /// differ from there on. So are the events, since the last of them tells clients that the job is
+    /// differ from there on. So are most events, since the last of them tells clients that the job is
     /// over. It counts as a new run, so that its exports do not replace those from before the failure.
     pub(super) fn for_retry(&self, cx: &Applying) -> Self {
         let mut job = Self {
@@ -414,7 +414,7 @@ impl Job {
             history: self.history.clone(),
             committed: self.committed,
             sequenced_max: self.committed,
-            events: self.events.emptied(),
+            events: self.events.for_retry(),
             allocation: self.allocation.emptied(),
             placement: self.placement.clone(),
             attempt: self.attempt,

@@ -32,9 +32,10 @@ impl Events {
         self.next
     }
 
-    /// With none kept, and indexes that go on rising.
-    pub fn emptied(&self) -> Self {
-        Self { kept: VecDeque::new(), next: self.next }
+    /// With only the exports kept, since those outlast a failure. Indexes go on rising.
+    pub fn for_retry(&self) -> Self {
+        let exports = self.kept.iter().filter(|it| matches!(it.kind, EventKind::Exported { .. }));
+        Self { kept: exports.cloned().collect(), next: self.next }
     }
 
     pub fn since(&self, index: u64) -> Vec<Event> {
