@@ -1,6 +1,7 @@
 """A worker that was paused and replaced changes no file that a later attempt or the user sees."""
 
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -11,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from support import Cluster, wait_for
+from support import Cluster, is_running, start, wait_for
 from test_task_files import STATIC_PROGRAM, copies_of, in_own_folder, with_no_compiled_code  # noqa: F401
 
 import stencil
@@ -160,6 +161,36 @@ def test_nor_do_they_reach_the_next_jobs_files_if_no_replay_follows(
     [event] = own_cluster.events("first", "failed")
     assert ("cancelled" in event["reason"]) == (end == "cancelled")
     run("next", kernels.put_all)
+    machine.wake_worker()
+    assert {name: Path(name).read_text() for name in names} == dict.fromkeys(names, "2")
+
+
+def test_nor_those_of_a_job_under_a_new_log(
+    own_cluster: Cluster, kernels: Any, machine: Machine
+) -> None:
+    names = "open", "mapped", "allowed", "program"
+    for name in names:
+        Path(name).write_text("0")
+    Path("woken.c").write_text(KERNELS)
+    Path("first.py").write_text("""import stencil
+with stencil.Job() as job:
+    job.launch(stencil.build("woken.c").finish_changes, job.grid((1,), (1,)).field("u"))
+""")
+    controllers = own_cluster.pids("controller")
+    driver = start("run", "first.py", "--cluster", own_cluster.folder)
+    wait_for(lambda: machine.pids)
+    for pid in *controllers, driver.pid:
+        os.kill(pid, signal.SIGKILL)
+    wait_for(lambda: not any(map(is_running, controllers)))
+    for folder in own_cluster.folder.glob("c[0-9]"):
+        shutil.rmtree(folder)
+    with start("up", "--start-afresh", "--cluster", own_cluster.folder) as up:
+        try:
+            with stencil.Job("next", cluster=own_cluster.folder) as job:
+                job.launch(kernels.put_all, write(job.grid((1,), (1,)).field("u")))
+        finally:
+            # It waits for the paused machine.
+            up.kill()
     machine.wake_worker()
     assert {name: Path(name).read_text() for name in names} == dict.fromkeys(names, "2")
 

@@ -56,6 +56,9 @@ pub struct Manifest {
     /// stay on the machines that they would spare, and are not repaired.
     #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
     refuge: Option<(Box<Manifest>, BTreeSet<CorrelatedLoss>)>,
+    /// Newer refuges, from other losses.
+    #[serde(default, deserialize_with = "stencil_formats::since::<5, _, _>")]
+    later_refuges: Vec<(Box<Manifest>, BTreeSet<CorrelatedLoss>)>,
 }
 
 /// The place of a checkpoint's or a page's id in the one sequence from which both are taken.
@@ -244,32 +247,45 @@ impl Manifest {
         Some(earlier)
     }
 
-    /// Keeps the fallback, or else the saved checkpoint, as the refuge from these losses.
-    pub fn keep_as_refuge(&mut self, losses: BTreeSet<CorrelatedLoss>) {
-        self.refuge = None;
-        let mut earlier = self.clone();
+    /// Keeps the fallback, or else the saved checkpoint, as the refuge from these losses. Returns
+    /// false if that holds nothing.
+    pub fn keep_as_refuge(&mut self, losses: BTreeSet<CorrelatedLoss>) -> bool {
+        let mut earlier = Self { refuge: None, later_refuges: Vec::new(), ..self.clone() };
         earlier.fall_back();
         earlier.roll_back();
-        self.refuge = (!earlier.sources.is_empty()).then(|| (earlier.into(), losses));
+        match self.refuge {
+            _ if earlier.sources.is_empty() => return false,
+            None => self.refuge = Some((earlier.into(), losses)),
+            Some(_) => self.later_refuges.push((earlier.into(), losses)),
+        }
+        true
     }
 
-    /// Lets go of the refuge, unless it guards against one of these losses.
-    pub fn limit_refuge_to(&mut self, risks: &BTreeSet<CorrelatedLoss>) {
-        self.refuge.take_if(|(_, losses)| losses.is_disjoint(risks));
+    /// Lets go of the refuges that guard against none of these losses. Says of each whether it stays.
+    pub fn limit_refuges_to(&mut self, risks: &BTreeSet<CorrelatedLoss>) -> Vec<bool> {
+        let mut all = Vec::from_iter(self.refuge.take());
+        all.append(&mut self.later_refuges);
+        all.iter_mut().for_each(|(_, losses)| losses.retain(|it| risks.contains(it)));
+        let stays = all.iter().map(|(_, losses)| !losses.is_empty()).collect();
+        let mut kept = all.into_iter().filter(|(_, losses)| !losses.is_empty());
+        (self.refuge, self.later_refuges) = (kept.next(), kept.collect());
+        stays
     }
 
-    /// The manifest whose saved checkpoint is the refuge, and the losses that it would survive.
-    pub fn refuge(&self) -> Option<(&Self, &BTreeSet<CorrelatedLoss>)> {
-        self.refuge.as_ref().map(|(earlier, losses)| (&**earlier, losses))
+    /// For each refuge, oldest first: the manifest whose saved checkpoint it is, and the losses that
+    /// it would survive.
+    pub fn refuges(&self) -> impl Iterator<Item = (&Self, &BTreeSet<CorrelatedLoss>)> {
+        self.refuge.iter().chain(&self.later_refuges).map(|(earlier, losses)| (&**earlier, losses))
     }
 
-    /// Those losses, if the refuge uses this field's packs from that checkpoint.
+    /// The losses of those refuges that use this field's packs from that checkpoint, if any does.
     pub(crate) fn guarded_losses(
         &self,
         field: FieldId,
         id: CheckpointId,
-    ) -> Option<&BTreeSet<CorrelatedLoss>> {
-        self.refuge().filter(|(earlier, _)| earlier.uses(field, id)).map(|(_, losses)| losses)
+    ) -> Option<Vec<&CorrelatedLoss>> {
+        let users = self.refuges().filter(|(earlier, _)| earlier.uses(field, id));
+        Some(Vec::from_iter(users.flat_map(|it| it.1))).filter(|it| !it.is_empty())
     }
 
     /// Gives up this checkpoint for good. Does nothing, and returns false, unless it is pending.

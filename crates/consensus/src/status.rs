@@ -17,8 +17,8 @@ pub struct Status {
     pub witness_quorum: usize,
     /// What keeps it from taking full part.
     pub waiting: Option<Waiting>,
-    /// The term and the index of its log's last entry. Of two logs, the newer has the greater.
-    pub log_end: Option<(u64, u64)>,
+    /// Its log's rank, and the term and index of its last entry. The newer log has the greater.
+    pub log_end: Option<(u64, u64, u64)>,
 }
 
 /// A member's part in the cluster.

@@ -47,8 +47,9 @@ impl<'a> ExportWatch<'a> {
             true => exports.last().map(|it| it.1),
             false => snapshot.status.checkpoint.map(|it| it.0),
         };
-        // It may yet be exported, so the files must be able to go back to it.
-        exports.extend(snapshot.older_checkpoint.map(|it| (format!("older {job}"), it)));
+        // These may yet be exported, so the files must be able to go back to them.
+        let older = snapshot.older_checkpoints.iter();
+        exports.extend(older.map(|(loss, it)| (format!("older {job} {loss}"), *it)));
         let noted = files::note_needs(folder, first, job, &exports, oldest);
         noted.map(|()| self.known = Some(snapshot.known)).is_ok() && !snapshot.is_exporting
     }

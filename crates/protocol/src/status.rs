@@ -37,8 +37,8 @@ pub struct ClusterStatus {
     pub waiting: Option<String>,
     /// Whether that reason offers `stencil recover`.
     pub may_need_recovery: bool,
-    /// The term and the index of the last entry in this controller's log.
-    pub log_end: Option<(u64, u64)>,
+    /// The rank of this controller's log, and the term and the index of its last entry.
+    pub log_end: Option<(u64, u64, u64)>,
     /// The machines whose nodes are witnesses for the controllers' log, unless those are changing.
     pub witnesses: Vec<MachineName>,
     /// How many of them must record a commit that a controller misses.

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use stencil_model::PartitionId;
 
+use crate::CorrelatedLoss;
 use crate::status::{Event, JobStatus};
 use crate::*;
 
@@ -47,8 +48,8 @@ pub struct StatusSnapshot {
     pub events: Vec<Event>,
     /// Whether an export is due or under way.
     pub is_exporting: bool,
-    /// The iteration of the older checkpoint that the job keeps for an export, if it does.
-    pub older_checkpoint: Option<u64>,
+    /// The iterations of the older checkpoints that the job keeps, each for an export after a loss.
+    pub older_checkpoints: Vec<(CorrelatedLoss, u64)>,
 }
 
 /// What one kernel costs.

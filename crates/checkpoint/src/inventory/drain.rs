@@ -82,7 +82,8 @@ impl Inventory {
     /// How many copies of a pack must be on machines that stay. A job that has had three machines
     /// needs three, even while only two are up.
     fn copies_wanted<'a>(&self, pack: PackId, owner: impl Fn(JobId) -> Owner<'a>) -> usize {
-        let is_kept = self.kept.contains(&group_of(pack));
+        let is_kept = self.kept.contains(&group_of(pack))
+            || self.last_refuge_with(pack, owner(pack.job)).is_some();
         match owner(pack.job) {
             Owner::Live(manifest) if is_kept || manifest.uses(pack.field, pack.checkpoint) => {
                 if manifest.had_full_copysets() {

@@ -66,6 +66,8 @@ pub struct Inventory {
     spread: Spread,
     /// What exports and drivers are reading.
     kept: BTreeSet<GroupId>,
+    /// The jobs whose saved checkpoint is out of reach, so that a refuge may be all that they have.
+    stranded: BTreeSet<JobId>,
     sessions: u64,
     /// The latest.
     confirmation: ConfirmationId,

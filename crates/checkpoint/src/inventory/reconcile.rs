@@ -4,7 +4,7 @@
 //! leader's view, and two leaders who each trim a different copy leave too few. Only packs that
 //! their job has let go of are trimmed, since any other leader would delete them altogether.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_protocol::node::{StoreOrder, ToNode};
 use stencil_protocol::{JobId, MachineName, PackId};
@@ -59,6 +59,7 @@ impl Inventory {
                 Owner::Ended => true,
                 Owner::Unknown => false,
             });
+        self.review_stranded(&owner);
         orders.extend(self.thin_refuges(&owner));
         self.review_backlogs();
         self.expire_repairs();
@@ -97,6 +98,26 @@ impl Inventory {
         deletions(doomed)
     }
 
+    fn review_stranded<'a>(&mut self, owner: impl Fn(JobId) -> Owner<'a>) {
+        let mut jobs = BTreeSet::from_iter(self.copies.groups().map(|it| it.0));
+        jobs.retain(|&job| match owner(job) {
+            Owner::Live(it) => it.refuges().next().is_some() && !self.can_restore(it),
+            _ => false,
+        });
+        self.stranded = jobs;
+    }
+
+    /// The refuge that uses this pack, if its job has no newer checkpoint in reach.
+    pub(super) fn last_refuge_with<'a>(
+        &self,
+        pack: PackId,
+        owner: Owner<'a>,
+    ) -> Option<&'a Manifest> {
+        let Owner::Live(manifest) = owner else { return None };
+        let mut refuges = manifest.refuges().filter(|_| self.stranded.contains(&pack.job));
+        refuges.find(|it| it.0.uses(pack.field, pack.checkpoint)).map(|it| it.0)
+    }
+
     /// Deletes the copies that only a refuge uses, on the machines that its losses would take anyway.
     fn thin_refuges<'a>(
         &mut self,
@@ -108,6 +129,7 @@ impl Inventory {
                 && let Some(losses) = manifest.guarded_losses(field, checkpoint)
                 && manifest.has_let_go(field, checkpoint)
                 && !self.kept.contains(&group)
+                && !self.stranded.contains(&job)
             {
                 for pack in self.copies.packs(group) {
                     let is_taken =
@@ -195,9 +217,12 @@ impl Inventory {
             })
         });
         let leaving = evacuated.iter().copied().chain(exposed).filter_map(in_use);
-        let leaving = leaving.filter(|(pack, manifest)| {
-            !self.is_arriving(*pack, manifest) && !self.repairs.contains_key(pack)
-        });
+        let of_refuge =
+            |&pack: &PackId| Some((pack, self.last_refuge_with(pack, owner(pack.job))?));
+        let leaving =
+            leaving.chain(evacuated.iter().filter_map(of_refuge)).filter(|(pack, manifest)| {
+                !self.is_arriving(*pack, manifest) && !self.repairs.contains_key(pack)
+            });
         let stalled = self.stalled_packs().filter(|pack| !self.repairs.contains_key(pack));
         let due = due.chain(leaving).chain(stalled.filter_map(in_use));
         let mut due = Vec::from_iter(BTreeMap::from_iter(due));

@@ -78,19 +78,28 @@ impl Inventory {
 
     /// The losses that would take every copy of some pack of the pending checkpoint. It costs O(packs).
     pub fn risks_of_pending(&self, manifest: &Manifest) -> BTreeSet<CorrelatedLoss> {
-        self.risks(manifest.pending_packs())
+        self.risks(manifest.pending_packs(), |it| !self.drained.contains(it))
     }
 
-    /// The same for the saved checkpoint, unless it lacks copies.
+    /// The same for the saved checkpoint, unless it lacks copies. A drained machine still has its own.
     pub fn risks_of_saved(&self, manifest: &Manifest) -> Option<BTreeSet<CorrelatedLoss>> {
         let is_whole = manifest.saved_packs().all(|pack| self.is_replicated(pack));
-        is_whole.then(|| self.risks(manifest.saved_packs()))
+        is_whole.then(|| self.risks(manifest.saved_packs(), |_| true))
     }
 
-    fn risks(&self, packs: impl Iterator<Item = PackId>) -> BTreeSet<CorrelatedLoss> {
+    /// Whether this loss would spare some machine that takes copies.
+    pub fn can_avoid(&self, loss: &CorrelatedLoss) -> bool {
+        self.spread.unavoidable.as_ref().is_some_and(|it| !it.contains(loss))
+    }
+
+    fn risks(
+        &self,
+        packs: impl Iterator<Item = PackId>,
+        counts: impl Fn(&MachineName) -> bool,
+    ) -> BTreeSet<CorrelatedLoss> {
         let mut risks = BTreeSet::new();
         for pack in packs {
-            let readable = self.staying_holders(pack).filter(|it| !self.is_stalled(it));
+            let readable = self.holders(pack).filter(|it| counts(it) && !self.is_stalled(it));
             let domains = Vec::from_iter(readable.map(|it| self.domain(it)));
             risks.extend(CorrelatedLoss::taking_all(domains.iter().copied()));
         }

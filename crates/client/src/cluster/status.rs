@@ -174,7 +174,9 @@ mod tests {
 
     #[test]
     fn only_the_newest_log_is_offered_for_recovery() {
-        let views = [("a:1", (2, 90)), ("b:1", (3, 40)), ("c:1", (3, 39))].map(|(address, end)| {
+        let ends =
+            [("a:1", (7, 2, 90)), ("b:1", (7, 3, 40)), ("c:1", (7, 3, 39)), ("d:1", (0, 9, 99))];
+        let views = ends.map(|(address, end)| {
             let mut view = ClusterStatus { log_end: Some(end), ..Default::default() };
             view.controller.address = address.into();
             ClusterStatus { waiting: Some("it waits".into()), may_need_recovery: true, ..view }

@@ -31,6 +31,15 @@ impl Standing {
         }
     }
 
+    /// Of two logs, an operator has given up the one for which this is less.
+    pub fn rank(self) -> u64 {
+        match self {
+            Self::Unattended(_) => 0,
+            Self::Unrecorded => 1,
+            Self::Ordered(number) => number.max(2),
+        }
+    }
+
     pub fn is_ordered(self) -> bool {
         matches!(self, Self::Ordered(_))
     }

@@ -159,8 +159,10 @@ impl Fence {
             return Ok(());
         };
         for (job, other) in stores::beside(store) {
+            // An unknown job is another cluster's, or else one of a log that was given up.
+            let if_unknown = stores::is_of_own_cluster(&other).then_some(false);
             let answers = stores::attempts(&other).into_iter().map_while(|attempt| {
-                check(Lineage { job, attempt, ..lineage }).map(|is_current| (attempt, is_current))
+                Some((attempt, check(Lineage { job, attempt, ..lineage }).or(if_unknown)?))
             });
             answers.filter(|it| !it.1).try_for_each(|it| stores::abandon(&other, it.0))?;
         }

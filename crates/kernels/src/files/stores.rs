@@ -27,10 +27,21 @@ const LINKS: &str = "undo";
 const START_BYTES: u64 = 4096;
 
 static DATA_DIR: OnceLock<PathBuf> = OnceLock::new();
+static CLUSTER_MARK: OnceLock<String> = OnceLock::new();
 
 /// Has this process list, in its node's data folder, where it keeps copies of tasks' files.
 pub fn list_copies_in(data_dir: &Path) {
     _ = DATA_DIR.set(data_dir.into());
+}
+
+/// Has this process mark its stores as those of a cluster.
+pub fn mark_copies_as_of(cluster: impl std::fmt::Display) {
+    _ = CLUSTER_MARK.set(format!("cluster-{cluster}"));
+}
+
+/// Whether a worker of this one's cluster has used `store`, under whichever log.
+pub fn is_of_own_cluster(store: &Path) -> bool {
+    CLUSTER_MARK.get().is_some_and(|it| store.join(it).is_symlink())
 }
 
 /// Whether this process is a node's worker.
@@ -237,5 +248,10 @@ pub fn make_folder(store: &Path, folder: &Path) -> io::Result<()> {
         _ = symlink(store, links.join(name_for(store)));
     }
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    if is_trusted(store) { Ok(()) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+    if !is_trusted(store) {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    } else if let Some(mark) = job_of(store).and(CLUSTER_MARK.get()) {
+        _ = symlink("-", store.join(mark));
+    }
+    Ok(())
 }

@@ -130,7 +130,7 @@ fn begin(
         return Some(Work::Importing(Import::new(manifest, &origin.folder, record)));
     }
     if let Some(request) = exports.request.as_ref().filter(|it| it.is_of_refuge)
-        && let Some(((earlier, _), refuge)) = manifest.refuge().zip(job.checkpoints.refuge.as_ref())
+        && let Some((earlier, refuge)) = job.checkpoints.best_refuge(inventory)
     {
         let (contents, number) = (refuge.contents.clone(), Some(request.number));
         let page = |number| refuge.pages.get(&number).cloned();

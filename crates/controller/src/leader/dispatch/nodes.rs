@@ -156,16 +156,19 @@ impl Leader {
             owner => owner,
         });
         self.registry.tell_nodes(&mut self.out, orders);
+        let mut repaired = self.inventory.take_repaired();
         for job in state.live.values().chain(&state.shelf) {
-            if let Some((_, losses)) = job.checkpoints.manifest.refuge()
+            let is_repaired = repaired.iter().any(|it| it.0.job == job.id);
+            if let Some(logged) = job.checkpoints.risks()
+                && (is_repaired || logged.iter().any(|it| self.inventory.can_avoid(it)))
                 && let Some(saved) = job.checkpoints.replicated()
                 && let Some(risks) = self.inventory.risks_of_saved(&job.checkpoints.manifest)
-                && risks.is_disjoint(losses)
+                && !risks.is_superset(logged)
             {
-                self.out.propose_for_job(job, JobOp::Spread(saved.id, risks));
+                // A holder that is only away still has its copies.
+                self.out.propose_for_job(job, JobOp::Spread(saved.id, &risks & logged));
             }
         }
-        let mut repaired = self.inventory.take_repaired();
         repaired.sort();
         for copies in repaired.chunk_by(|a, b| a.0.job == b.0.job) {
             self.out.propose(Op::Job(copies[0].0.job, JobOp::Repaired(copies.to_vec())));

@@ -2,6 +2,7 @@
 
 use stencil_checkpoint::pages::missing_pages;
 use stencil_model::Topology;
+use stencil_protocol::CorrelatedLoss;
 use stencil_protocol::status::{ClusterStatus, CopyStatus, JobStatus, Process, Role, ScriptState};
 use stencil_protocol::status_snapshot::{Known, Map, StatusSnapshot};
 
@@ -97,7 +98,7 @@ impl Leader {
                     .iter()
                     .any(|it| job.exports.is_last_older_than(it.1, self.now.wall_ms))
                 || self.exports.is_busy_with(job.id),
-            older_checkpoint: older_checkpoint(job),
+            older_checkpoints: older_checkpoints(job),
             recent: ledger.recent(),
             busy: job
                 .allocation
@@ -116,7 +117,10 @@ impl Leader {
     fn copy_status(&self, state: &State) -> CopyStatus {
         let mut status = self.inventory.copy_status(|id| state.owner(id));
         status.failed_jobs = state.shelf.iter().map(|job| job.spec.name.clone()).collect();
-        let refuge = |job: &Job| Some((job.spec.name.clone(), older_checkpoint(job)?));
+        let refuge = |job: &Job| {
+            let (_, best) = job.checkpoints.best_refuge(&self.inventory)?;
+            Some((job.spec.name.clone(), best.contents.description.iteration))
+        };
         status.older_checkpoints =
             state.live.values().chain(&state.shelf).filter_map(refuge).collect();
         let stored_pages = |job: &Job| {
@@ -170,6 +174,8 @@ fn map_of(job: &Job) -> Map {
     Map { grid: grid.cloned().unwrap_or_default(), shares: shares.collect() }
 }
 
-fn older_checkpoint(job: &Job) -> Option<u64> {
-    Some(job.checkpoints.refuge.as_ref()?.contents.description.iteration)
+fn older_checkpoints(job: &Job) -> Vec<(CorrelatedLoss, u64)> {
+    let iterations = job.checkpoints.refuges().map(|it| it.1.contents.description.iteration);
+    let refuges = job.checkpoints.manifest.refuges().zip(iterations);
+    refuges.flat_map(|((_, losses), at)| losses.iter().map(move |it| (it.clone(), at))).collect()
 }

@@ -270,7 +270,7 @@ impl Job {
         umask: Option<stencil_model::files::Umask>,
         cx: &Applying,
     ) -> Result<(), Refusal> {
-        if how == Exporting::Older && self.checkpoints.refuge.is_none() {
+        if how == Exporting::Older && self.checkpoints.refuges().next().is_none() {
             return Err(Refusal::Invalid(
                 "the job keeps no older checkpoint; export it without --older".into(),
             ));

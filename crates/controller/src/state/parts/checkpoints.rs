@@ -1,11 +1,12 @@
 //! A job's saved checkpoint, and the one that is being written.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stencil_checkpoint::Manifest;
+use stencil_checkpoint::{Inventory, Manifest};
 use stencil_protocol::export::Contents;
 use stencil_protocol::{CheckpointId, CorrelatedLoss, JobId, Position};
 
@@ -38,7 +39,14 @@ pub(crate) struct Checkpoints {
     risks: Option<BTreeSet<CorrelatedLoss>>,
     /// Set while the manifest has a refuge.
     #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
-    pub refuge: Option<Arc<Refuge>>,
+    refuge: Option<Arc<Refuge>>,
+    /// One for each of the manifest's other refuges.
+    #[serde(default, deserialize_with = "stencil_formats::since::<5, _, _>")]
+    later_refuges: Vec<Arc<Refuge>>,
+    /// The pages of its record that were not in the stores when a checkpoint was last called saved.
+    /// They may since have gone only to machines that it is to outlast as a refuge.
+    #[serde(default, deserialize_with = "stencil_formats::since::<5, _, _>")]
+    pub unstored_pages: BTreeMap<u64, Bytes>,
 }
 
 impl Checkpoints {
@@ -131,19 +139,43 @@ impl Checkpoints {
         true
     }
 
-    /// Lets go of a refuge from none of these losses, and returns the earlier ones.
+    pub fn risks(&self) -> Option<&BTreeSet<CorrelatedLoss>> {
+        self.risks.as_ref()
+    }
+
+    /// Lets go of the refuges from none of these losses, and returns the earlier ones.
     pub fn set_risks(
         &mut self,
         risks: BTreeSet<CorrelatedLoss>,
     ) -> Option<BTreeSet<CorrelatedLoss>> {
-        self.manifest.limit_refuge_to(&risks);
-        self.refuge.take_if(|_| self.manifest.refuge().is_none());
+        let all = self.refuge.take().into_iter().chain(std::mem::take(&mut self.later_refuges));
+        let stays = self.manifest.limit_refuges_to(&risks);
+        let mut kept = all.zip(stays).filter_map(|(it, stays)| stays.then_some(it));
+        (self.refuge, self.later_refuges) = (kept.next(), kept.collect());
         self.risks.replace(risks)
     }
 
+    pub fn keep_pages(&mut self, unstored: BTreeMap<u64, Bytes>) {
+        self.unstored_pages = unstored;
+    }
+
     pub fn keep_refuge(&mut self, refuge: Refuge, losses: BTreeSet<CorrelatedLoss>) {
-        self.manifest.keep_as_refuge(losses);
-        self.refuge = self.manifest.refuge().map(|_| refuge.into());
+        match self.refuge {
+            _ if !self.manifest.keep_as_refuge(losses) => {}
+            None => self.refuge = Some(refuge.into()),
+            Some(_) => self.later_refuges.push(refuge.into()),
+        }
+    }
+
+    /// Oldest first.
+    pub fn refuges(&self) -> impl Iterator<Item = (&Manifest, &Refuge)> {
+        let rest = self.refuge.iter().chain(&self.later_refuges);
+        self.manifest.refuges().zip(rest).map(|((manifest, _), rest)| (manifest, &**rest))
+    }
+
+    /// The newest that is in reach, or else the newest.
+    pub fn best_refuge(&self, inventory: &Inventory) -> Option<(&Manifest, &Refuge)> {
+        self.refuges().max_by_key(|it| inventory.can_restore(it.0))
     }
 
     /// Notes that the work since the fallback can no longer be repeated.

@@ -16,7 +16,7 @@ pub(crate) struct Fallback {
     pub contents: Option<Contents>,
 }
 
-/// What an export of the [manifest's refuge](stencil_checkpoint::Manifest::refuge) needs besides packs.
+/// What an export of a [manifest's refuge](stencil_checkpoint::Manifest::refuges) needs besides packs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Refuge {
     pub contents: Contents,

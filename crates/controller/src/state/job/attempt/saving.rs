@@ -177,6 +177,7 @@ impl Job {
             let saved =
                 EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy, left_out };
             self.events.push(cx.time_ms, iteration, saved);
+            self.checkpoints.keep_pages(self.unstored_pages());
         }
         let is_too_long = self.history_bytes() > HISTORY_BYTES_MAX
             || self.files.ledger().is_full(self.oldest_mark().record, self.history.base.record);
