@@ -113,7 +113,7 @@ fn a_durable_machine_keeps_what_a_repair_gave_it_and_the_record_stays_whole() {
     let _durable = site.start("node --data d --machine d --workers 0 --durable");
     site.await_connected(8);
     eventually("a repair has reached it", || {
-        let said = lab.command("status").output().unwrap().stdout;
+        let said = site.command("status").output().unwrap().stdout;
         !String::from_utf8_lossy(&said).contains("would take every copy")
     });
     lab.ask("drain d");
