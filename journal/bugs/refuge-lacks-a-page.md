@@ -10,4 +10,4 @@
 
 **Cost.** About one more page, of up to 1 MiB, for each job in the controllers' memory and snapshots.
 
-**Test.** `a_durable_machine_keeps_what_a_repair_gave_it_and_the_record_stays_whole`, in `crates/cli/tests/cluster/refuge.rs`.
+**Test.** `an_older_checkpoint_keeps_the_page_that_was_open_then`, in `crates/cli/tests/cluster/refuge.rs`.

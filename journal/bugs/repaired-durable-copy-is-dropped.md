@@ -8,4 +8,4 @@
 
 **Fix.** The leader logs every such gain. It looks only while some logged risk could be avoided.
 
-**Test.** `a_durable_machine_keeps_what_a_repair_gave_it_and_the_record_stays_whole`, in `crates/cli/tests/cluster/refuge.rs`.
+**Test.** `a_durable_machine_keeps_what_a_repair_gave_it`, in `crates/cli/tests/cluster/refuge.rs`.

@@ -88,15 +88,26 @@ fn each_loss_has_its_own_older_checkpoint_and_a_drain_moves_the_last() {
 }
 
 #[test]
-fn a_durable_machine_keeps_what_a_repair_gave_it_and_the_record_stays_whole() {
+fn a_durable_machine_keeps_what_a_repair_gave_it() {
+    export_the_first_of_two_steps(true);
+}
+
+#[test]
+fn an_older_checkpoint_keeps_the_page_that_was_open_then() {
+    export_the_first_of_two_steps(false);
+}
+
+fn export_the_first_of_two_steps(is_durable_late: bool) {
     let site = Site::new(1);
     let cluster = site.path("cluster");
     let lab = Lab(&cluster);
     let node = |n| site.start(&format!("node --data n{n} --machine n{n} --workers 1 --cores 1"));
     let (_controller, nodes) = (site.start("controller --data c --durable"), [0, 1, 2].map(node));
-    site.await_connected(7);
+    let durable = || site.start("node --data d --machine d --workers 0 --durable");
+    let _early = (!is_durable_late).then(durable);
+    site.await_connected(8 - usize::from(is_durable_late));
     let spec =
-        JobSpec { record_page_bytes: 4096, checkpoint_every_ms: Some(100), ..job_spec("sea") };
+        JobSpec { record_page_bytes: 4096, checkpoint_every_ms: Some(4000), ..job_spec("sea") };
     let mut job = Cluster::connect(&cluster).unwrap().open(spec).unwrap();
     job.grid(Grid::new(&[1])).unwrap();
     let field = job.field("u", Layout::List(Dtype::U8)).unwrap();
@@ -110,7 +121,7 @@ fn a_durable_machine_keeps_what_a_repair_gave_it_and_the_record_stays_whole() {
         eventually("it is saved", || lab.ask("status")[0]["jobs"][0]["checkpoint"] == iteration);
     };
     step(1);
-    let _durable = site.start("node --data d --machine d --workers 0 --durable");
+    let _late = is_durable_late.then(durable);
     site.await_connected(8);
     eventually("a repair has reached it", || {
         let said = site.command("status").output().unwrap().stdout;
