@@ -111,11 +111,11 @@ fn export_the_first_of_two_steps(is_durable_late: bool) {
     let mut job = Cluster::connect(&cluster).unwrap().open(spec).unwrap();
     job.grid(Grid::new(&[1])).unwrap();
     let field = job.field("u", Layout::List(Dtype::U8)).unwrap();
-    // What it fetches fills the record's open page, and some more.
+    // It fills the record's open page, and some more.
     let mut step = |iteration: u64| {
-        job.upload(field, [(PartitionId(0), vec![iteration as u8; 10_000])]).unwrap();
-        job.fetch(field).unwrap();
-        job.upload(field, [(PartitionId(0), vec![0])]).unwrap();
+        for number in 0..=255 {
+            job.upload(field, [(PartitionId(0), vec![number])]).unwrap();
+        }
         job.end_iteration().unwrap();
         job.wait().unwrap();
         eventually("it is saved", || lab.ask("status")[0]["jobs"][0]["checkpoint"] == iteration);
