@@ -107,7 +107,7 @@ fn export_the_first_of_two_steps(is_durable_late: bool) {
     let _early = (!is_durable_late).then(durable);
     site.await_connected(8 - usize::from(is_durable_late));
     let spec =
-        JobSpec { record_page_bytes: 4096, checkpoint_every_ms: Some(4000), ..job_spec("sea") };
+        JobSpec { record_page_bytes: 1024, checkpoint_every_ms: Some(3_600_000), ..job_spec("sea") };
     let mut job = Cluster::connect(&cluster).unwrap().open(spec).unwrap();
     job.grid(Grid::new(&[1])).unwrap();
     let field = job.field("u", Layout::List(Dtype::U8)).unwrap();
@@ -118,7 +118,9 @@ fn export_the_first_of_two_steps(is_durable_late: bool) {
         }
         job.end_iteration().unwrap();
         job.wait().unwrap();
-        eventually("it is saved", || lab.ask("status")[0]["jobs"][0]["checkpoint"] == iteration);
+        let packs = || std::fs::read_dir(site.path("n0/checkpoints")).unwrap().count();
+        eventually("pages are in the stores", || packs() as u64 > 2 * iteration);
+        json_lines(&mut site.command("export --json sea newest"));
     };
     step(1);
     let _late = is_durable_late.then(durable);
