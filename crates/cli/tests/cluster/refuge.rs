@@ -104,7 +104,7 @@ fn export_the_first_of_two_steps(is_durable_late: bool) {
     let node = |n| site.start(&format!("node --data n{n} --machine n{n} --workers 1 --cores 1"));
     let (_controller, nodes) = (site.start("controller --data c --durable"), [0, 1, 2].map(node));
     let durable = || site.start("node --data d --machine d --workers 0 --durable");
-    let _early = (!is_durable_late).then(durable);
+    let early = (!is_durable_late).then(durable);
     site.await_connected(8 - usize::from(is_durable_late));
     let spec =
         JobSpec { record_page_bytes: 1024, checkpoint_every_ms: Some(3_600_000), ..job_spec("sea") };
@@ -123,15 +123,17 @@ fn export_the_first_of_two_steps(is_durable_late: bool) {
         json_lines(&mut site.command("export --json sea newest"));
     };
     step(1);
-    let _late = is_durable_late.then(durable);
+    let late = is_durable_late.then(durable);
     site.await_connected(8);
     eventually("a repair has reached it", || {
         let said = site.command("status").output().unwrap().stdout;
         !String::from_utf8_lossy(&said).contains("would take every copy")
     });
     lab.ask("drain d");
+    drop((early, late));
     step(2);
     drop(nodes);
+    let _durable = durable();
     site.await_connected(2);
     assert_eq!(export_older(&site), 1);
 }
