@@ -29,6 +29,7 @@ from stencil._mesh.connectivity import Connectivity, On
 from stencil._shipping import files
 from stencil._shipping.trail import Trail
 from stencil.control import Branch, Loop
+from stencil._state.effects import complete_logs
 from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField, swap
 from stencil.launches import Argument, Kernel, Launcher, padded, write
@@ -547,6 +548,7 @@ class Job(JobCore):
             output.flush()
         if self._heirs:
             take_inheritance(self)
+        complete_logs(self._native)
 
     def _end_by_exit_code(self) -> None:
         """Does all that finishing does but the last step, which the exit code must decide."""

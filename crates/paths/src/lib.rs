@@ -14,6 +14,7 @@ pub mod fuzzing;
 mod gate;
 mod library;
 mod observer;
+mod reading;
 mod shadow;
 pub mod stores;
 pub mod umask;
@@ -26,6 +27,7 @@ pub use library::{
     attach, newest_log, preload, report_open_files, report_to, send, set_paused, stop_reporting,
 };
 pub use observer::{Handler, Observer};
+pub use reading::Reading;
 pub use shadow::private_place;
 pub use versions::{HASHED_BYTES_MAX, Versions};
 pub use wire::{Access, Answer, Call, Notice};

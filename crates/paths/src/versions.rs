@@ -1,7 +1,7 @@
 //! Finds the [`Version`] of a path.
 
 use std::collections::HashMap;
-use std::fs::{self, File, Metadata};
+use std::fs::{self, Metadata};
 use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -13,6 +13,7 @@ use stencil_model::files::Version;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::exemptions::is_exempt_name;
+use crate::reading::Reading;
 use crate::wire::Access;
 
 /// A larger file is known by its length and its time.
@@ -65,7 +66,7 @@ impl Versions {
 
     fn contents(&self, path: &Path) -> io::Result<Version> {
         // NFS refreshes a file's attributes when it is opened.
-        let file = File::open(path)?;
+        let file = Reading::open(path)?;
         let status = file.metadata()?;
         let len = status.len();
         if len > HASHED_BYTES_MAX {
@@ -125,7 +126,7 @@ mod tests {
         assert_eq!(versions.of(&path, Access::Read), Version::Absent);
         for byte in 0..100_u8 {
             fs::write(&path, [byte]).unwrap();
-            File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+            fs::File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
             assert_eq!(versions.of(&path, Access::Read), Versions::hash(&[byte][..]).unwrap());
             if byte % 25 == 0 {
                 std::thread::sleep(Duration::from_millis(30));

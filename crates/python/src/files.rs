@@ -3,19 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::OsString;
 use std::ops::{Deref, DerefMut};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
+use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
 use stencil_client::protocol::client::{Refusal, ResultKind, Results};
 use stencil_client::{
-    self as client, EarlyUses, FileAccess, FileTools, FileWatch, Interrupt, Spared, Tenure,
+    self as client, EarlyUses, FileAccess, FileTools, FileWatch, Interrupt, Rewind, Spared, Tenure,
     TrailUse,
 };
 use stencil_model::files::Version;
 use stencil_paths::{
-    Access, Answer, Call, Gate, Observer, Versions, is_exempt, resolve, set_paused,
+    Access, Answer, Call, Gate, Observer, Reading, Versions, is_exempt, resolve, set_paused,
 };
 
 use crate::aside::Aside;
@@ -36,6 +38,9 @@ pub const TOOLS: FileTools = FileTools {
     keep: stencil_kernels::KeptFiles::pieces_for,
     marks: stencil_kernels::store_of_marks,
     collect_garbage: || _ = Python::attach(|py| py.import("gc")?.call_method0("collect").map(drop)),
+    copy: stencil_kernels::copies::copy,
+    copied: stencil_kernels::copies::copied,
+    put_back: stencil_kernels::copies::put_back,
 };
 
 /// One for each process. A forked child makes its own.
@@ -115,6 +120,8 @@ struct Uses {
     /// The paths changed since they were last taken, each with whether it was only added to.
     recent: BTreeMap<String, bool>,
     early: EarlyUses,
+    rewind: OnceLock<Arc<Rewind>>,
+    put_back: BTreeSet<String>,
     /// The folders whose next listing is no use of the script's, such as that by an import.
     excused: BTreeSet<String>,
     /// The file that a library is about to make anew. NetCDF first reads the old one's format.
@@ -156,6 +163,19 @@ impl Uses {
             || results.get(path).is_some_and(is_as_left))
     }
 
+    fn rewind(&self) -> &Arc<Rewind> {
+        self.rewind.get_or_init(|| Arc::new(Rewind::new(TOOLS)))
+    }
+
+    /// Puts the file back for a rerun, or copies it for one. A replaced driver does neither.
+    fn rewind_for(&mut self, path: &str, how: TrailUse) {
+        let is_replaced = self.fences.iter().any(|it| it.is_up() && it.is_closed());
+        if !is_replaced && self.rewind().before_use(path, how) {
+            self.note_for_reruns(path, TrailUse::Excused);
+            self.put_back.insert(path.into());
+        }
+    }
+
     fn note_for_reruns(&mut self, path: &str, how: TrailUse) {
         self.early.note(path, how);
         self.watches().for_each(|it| it.note_for_reruns(path, how));
@@ -183,6 +203,7 @@ impl Uses {
     }
 
     fn note(&mut self, path: &str, access: FileAccess) {
+        self.rewind_for(path, TrailUse::Of(access));
         if access == FileAccess::Replace {
             self.fences.iter().for_each(|it| it.before_rewrite(path.as_ref()));
         }
@@ -349,6 +370,10 @@ impl Files {
         })
     }
 
+    pub fn rewind(&self) -> Arc<Rewind> {
+        self.shared.lock().rewind().clone()
+    }
+
     /// What the process has done since its last job ended, and the files that it has made.
     pub fn earlier_uses(&self) -> (EarlyUses, Vec<String>) {
         let uses = self.shared.lock();
@@ -457,6 +482,43 @@ impl Files {
         Ok(blocking(|| unobserved(pass))?.err())
     }
 
+    /// Puts files back from now on, for the job with this incarnation, which the script is to open.
+    fn expect_job(&self, incarnation: u64) {
+        self.rewind().expect(incarnation);
+    }
+
+    fn is_put_back(&self, path: PathBuf) -> bool {
+        self.shared.lock().put_back.contains(&*path.to_string_lossy())
+    }
+
+    fn take_copying_s(&self) -> f64 {
+        self.rewind().take_copying_time().as_secs_f64()
+    }
+
+    /// Returns the later versions of files that a job's dead drivers had set aside in `store`.
+    #[staticmethod]
+    fn bring_back(store: PathBuf) -> PyResult<()> {
+        Ok(unobserved(|| client::bring_back_later_files(&store, TOOLS))?)
+    }
+
+    /// Calls `action` with a descriptor that reads `path`. The process keeps its locks on that file.
+    #[staticmethod]
+    fn with_descriptor<'py>(
+        path: PathBuf,
+        action: &Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let numbered = |it: std::io::Error| {
+            PyOSError::new_err((it.raw_os_error(), it.to_string(), path.clone()))
+        };
+        let file = Reading::open(&path).map_err(numbered)?;
+        action.call1((file.as_raw_fd(),))
+    }
+
+    #[staticmethod]
+    fn close_unneeded_descriptors() {
+        unobserved(Reading::close_unneeded);
+    }
+
     fn set_removed_aside(&self, is_wanted: bool) {
         self.shared.lock().aside.is_wanted = is_wanted;
     }
@@ -490,6 +552,7 @@ impl Files {
     /// Call it as the process ends. It removes the gates of a driver that has not been replaced.
     fn remove_gates(&self) {
         let mut uses = self.shared.lock();
+        uses.rewind().close();
         uses.fences.retain(|it| it.may_be_closed());
         uses.lifted.clear();
     }
@@ -498,7 +561,7 @@ impl Files {
     fn note(&self, path: &str, access: &str) -> PyResult<()> {
         let mut uses = self.shared.lock();
         uses.note(path, self::access(access)?);
-        let full = |why| pyo3::exceptions::PyOSError::new_err((libc::ENOSPC, why));
+        let full = |why| PyOSError::new_err((libc::ENOSPC, why));
         uses.take_unmarked().map_or(Ok(()), |why| Err(full(why)))
     }
 
@@ -520,6 +583,7 @@ impl Files {
     fn note_for_reruns(&self, path: &str, kind: &str) -> PyResult<()> {
         let how = match kind {
             "question" => TrailUse::Question,
+            "rotation" => TrailUse::Excused,
             "touch" => TrailUse::Touch,
             "creation" => TrailUse::Creation,
             _ => TrailUse::Of(access(kind)?),
@@ -527,6 +591,10 @@ impl Files {
         let mut uses = self.shared.lock();
         if how == TrailUse::Creation {
             uses.creating = Some(path.into());
+        }
+        // To rename a file is no use of its contents that a copy could serve.
+        if how != TrailUse::Of(FileAccess::Read) {
+            uses.rewind_for(path, how);
         }
         uses.note_for_reruns(path, how);
         Ok(())

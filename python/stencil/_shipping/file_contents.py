@@ -8,6 +8,8 @@ from contextlib import suppress
 from pathlib import Path
 from secrets import token_hex
 
+from stencil import _native
+
 Contents = bytes | str | bool
 """Those of a file, the target of a link, True for a folder, or False if there is nothing."""
 
@@ -25,7 +27,17 @@ def read(path: str) -> Contents:
     """What is at `path`."""
     if os.path.islink(path):
         return os.readlink(path)
-    return Path(path).read_bytes() if os.path.isfile(path) else os.path.isdir(path)
+    return read_bytes(path) if os.path.isfile(path) else os.path.isdir(path)
+
+
+def read_bytes(path: str, count: int = -1) -> bytes:
+    """Those of a file, or its first `count`. The script keeps its locks on it."""
+
+    def read_from(descriptor: int) -> bytes:
+        with open(descriptor, "rb", closefd=False) as file:
+            return file.read(count)
+
+    return bytes(_native.Files.with_descriptor(path, read_from))
 
 
 def put(path: Path, contents: Contents) -> None:
@@ -60,6 +72,7 @@ def _kept_name(path: Path) -> Path:
 
 def open_paths() -> set[str]:
     """Those of the files that this process has open."""
+    _native.Files.close_unneeded_descriptors()
     paths = set()
     for link in Path("/proc/self/fd").iterdir():
         # Another thread may close it at any moment.

@@ -115,11 +115,17 @@ def listen_to_script() -> None:
     listen()
 
 
+def _protect(cluster: str, name: str, is_repeated: bool) -> None:
+    _files.protect(cluster, name, is_repeated)
+    if "STENCIL_RESUMED" not in os.environ and (job := unended.with_copies(cluster, name)):
+        _files.expect_job(job)
+
+
 def _protect_unended_job() -> bool:
     global _protected
     if (found := unended.find()) and not os.environ.get("STENCIL_REFERENCE"):
         with suppress(Error):
-            _files.protect(*found, False)
+            _protect(*found, False)
             _protected = found[1]
     return _protected is not None
 
@@ -129,7 +135,7 @@ def observe() -> None:
     name, cluster = os.environ.get("STENCIL_JOB"), os.environ.get("STENCIL_CLUSTER")
     is_repeated = bool(os.environ.pop("STENCIL_FINISHED", None))
     if name and cluster and not os.environ.get("STENCIL_REFERENCE"):
-        _files.protect(cluster, name, is_repeated)
+        _protect(cluster, name, is_repeated)
     else:
         _protect_unended_job()
     _files.set_removed_aside("STENCIL_RESUMED" in os.environ)
@@ -297,6 +303,11 @@ def drop_set_aside() -> None:
     _files.drop_set_aside()
 
 
+def take_copying_s() -> float:
+    """How long it has taken to copy files for reruns, since the last call."""
+    return _files.take_copying_s()
+
+
 def has_changed(path: str) -> bool:
     """Whether the process is known to have opened it for writing."""
     return path in dict(_files.changes())
@@ -323,6 +334,7 @@ def changes(are_unheard_lost: bool = False) -> dict[str, bool]:
             began, streams = process_began(), {os.fstat(it).st_ino for it in (1, 2)}
             found = ((it.path, it.stat()) for it in islice(entries, _LISTED_MAX) if it.is_file())
             unheard = [at for at, it in found if it.st_ctime >= began and it.st_ino not in streams]
+            unheard = [it for it in unheard if not _files.is_put_back(it)]
     return dict.fromkeys(unheard, are_unheard_lost) | dict(_files.changes())
 
 
@@ -442,6 +454,8 @@ def _on_use(given: str, access: file_events.Access, event: str, by: FrameType | 
         raise Denied(why)
     if access == "update" and not os.path.exists(path) and _is_under_test_of_existence(by):
         made_if_missing.add(path)
+    if _is_rotation(by):
+        _files.note_for_reruns(path, "rotation")
     for job in _driven_here():
         job.before_file_use(path, access)
     _thread.last_path = path
@@ -483,6 +497,15 @@ def _is_question(frame: FrameType | None) -> bool:
     while frame and not _is_users_file(frame.f_code.co_filename):
         called, frame = frame.f_code.co_name, frame.f_back
     return called in file_events.QUESTIONS
+
+
+def _is_rotation(frame: FrameType | None) -> bool:
+    """Whether a handler of `logging` is rolling its files over, on which no result depends."""
+    while frame and not _is_users_file(frame.f_code.co_filename):
+        if frame.f_code.co_name == "doRollover":
+            return True
+        frame = frame.f_back
+    return False
 
 
 def _on_import(name: str, source: object) -> None:

@@ -5,9 +5,12 @@ restart point names them. It also holds the small ones that tasks read, or that 
 has cleared or made something. Of a log it holds the length.
 """
 
+import glob
+import logging
 import os
 from collections import Counter
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -75,12 +78,13 @@ class LoopFiles:
                 if is_wanted and size <= room and path not in kept_open:
                     contents, room = file_contents.read(path), room - size
             written[path.removeprefix(folder)] = contents, not is_result, self._is_reset(path)
-        logs = {}
+        logs, unbroken = {}, dict(self._job.drop_repeated_lines())
         for path in (it for it, is_log in self._is_log.items() if is_log):
             # The job itself compares the versions of a file that tasks read.
             is_own = self._is_drivers(path) and not self._job.is_read_by_tasks(path)
             if is_own and os.path.isfile(path):
-                logs[path.removeprefix(folder)] = file_contents.size(path), os.stat(path).st_ino
+                length = unbroken.get(path, (status := os.stat(path)).st_size)
+                logs[path.removeprefix(folder)] = length, status.st_ino, status.st_ctime_ns
         is_full = len(self._written) >= _PATHS_MAX
         crowded = [at for at, count in self._counts.items() if is_full or count >= _NEIGHBOURS_MAX]
         return {"written": written, "logs": logs, "crowded": crowded, "behind": left_behind.saved()}
@@ -92,11 +96,14 @@ class LoopFiles:
         for name, facts in sorted(saved.get("written", {}).items(), reverse=True):
             for path in file_contents.meanings(name, folder):
                 self._restore_file(path, os.path.join(folder, name), *facts)
-        for name, (length, inode) in saved.get("logs", {}).items():
+        for name, (length, inode, *times_ns) in saved.get("logs", {}).items():
             first = os.path.join(folder, name)
             for path in file_contents.meanings(name, folder):
+                if path == first and _has_rolled_over(path, length, inode, *times_ns):
+                    continue
                 if (size := file_contents.size(path)) >= length:
                     self._is_log[path] = True
+                    self._job.note_skipped_lines(path, length)
                 elif path == first and self._is_same_file(path, inode):
                     self._job.refuse(
                         f"`{path}` has {size:,} bytes, but had {length:,} after the steps that "
@@ -156,6 +163,21 @@ class LoopFiles:
         elif not is_there:
             left_behind.add(path, Source(first))
         self.add({path: False})
+
+
+def _has_rolled_over(log: str, length: int, inode: int, changed_ns: float = inf) -> bool:
+    """Whether its lines have another name by now, or its logger has deleted them as too old."""
+    handlers = (it() for it in [*logging._handlerList])  # type: ignore[attr-defined]
+    rotated = (getattr(it, "baseFilename", "") for it in handlers if hasattr(it, "doRollover"))
+    is_rotated, path = log in map(os.path.realpath, rotated), Path(log)
+    for other in {*path.parent.glob(glob.escape(path.stem) + "*")} - {path}:
+        with suppress(OSError):
+            status = other.lstat()
+            is_newer = other.name.startswith(f"{path.name}.") and status.st_ctime_ns > changed_ns
+            is_same = (status.st_ino, status.st_nlink) == (inode, 1) and status.st_size >= length
+            if is_same or (is_rotated and is_newer):
+                return True
+    return False
 
 
 def _count_entries(folder: str) -> int:

@@ -44,8 +44,9 @@ def _status(path: str) -> _Status | None:
 def _head(path: str, size: int) -> bytes | None:
     if os.path.islink(path):
         return os.readlink(os.fsencode(path))
-    with suppress(OSError), open(path, "rb") as file:
-        return hashlib.sha256(file.read(size)).digest() if size <= _HEAD_BYTES_MAX else None
+    with suppress(OSError):
+        if size <= _HEAD_BYTES_MAX:
+            return hashlib.sha256(file_contents.read_bytes(path, size)).digest()
     return None
 
 

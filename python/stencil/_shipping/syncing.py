@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterable, Iterator
 from itertools import islice
 
+from stencil import _native
 from stencil._shipping import files
 
 _SEARCHED_MAX = 5000
@@ -29,10 +30,7 @@ class Unsynced:
 
     @files.unobserved()
     def sync(self, descriptors: dict[str, int], has_unknown_changes: bool) -> str | None:
-        """Says why not, if it fails. Unknown changes are sought in the working directory.
-
-        An open file is synced by its descriptor, since to close another would drop its locks.
-        """
+        """Says why not, if it fails. Unknown changes are sought in the working directory."""
         began_s = time.time()
         folders = [it for it in self._paths if os.path.isdir(it) and not os.path.islink(it)]
         try:
@@ -65,16 +63,15 @@ def walk(folder: str) -> Iterator[tuple[str, os.stat_result]]:
 
 
 def _sync(path: str, whole_system: bool = False) -> None:
+    def sync(number: int) -> None:
+        if whole_system and ctypes.CDLL(None, use_errno=True).syncfs(number):
+            raise OSError(code := ctypes.get_errno(), os.strerror(code))
+        os.fsync(number)
+
     try:
         if stat.S_IFMT(os.lstat(path).st_mode) not in (stat.S_IFREG, stat.S_IFDIR):
             return
-        number = os.open(path, os.O_RDONLY)
-        try:
-            if whole_system and ctypes.CDLL(None, use_errno=True).syncfs(number):
-                raise OSError(code := ctypes.get_errno(), os.strerror(code))
-            os.fsync(number)
-        finally:
-            os.close(number)
+        _native.Files.with_descriptor(path, sync)
     except OSError as error:
         if error.errno not in _NOTHING_TO_SYNC:
             raise

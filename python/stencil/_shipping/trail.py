@@ -4,12 +4,10 @@ The client writes and compares the marks (`crates/client/src/job/files/trail.rs`
 """
 
 import atexit
-import hashlib
 import os
 import shutil
 from collections.abc import Callable
 from contextlib import suppress
-from pathlib import Path
 
 from stencil import _native
 from stencil._shipping import files, unended
@@ -21,8 +19,7 @@ class Trail:
     forget a job in time, and a new one would begin with the files that the old one changed."""
 
     def __init__(self, folder: str | os.PathLike[str], name: str) -> None:
-        key = hashlib.sha256(os.fsencode(name)).hexdigest()
-        self.folder, self._name = Path(folder, "trails", key).absolute(), name
+        self.folder, self._name = unended.trail_folder(folder, name), name
         self._unended = self.folder.with_suffix(".job")
         """Holds the incarnation of the last job, until a driver has seen that end."""
 
@@ -80,10 +77,11 @@ class Trail:
 
     @files.unobserved()
     def _erase_marks(self, but_of: int | None = None) -> None:
-        """Deletes the marks of the jobs that have had this name."""
+        """Deletes the marks of this name's jobs, and first returns what they had set aside."""
         for link in self.folder.with_suffix(".stores").glob("*"):
             with suppress(OSError):
-                if (store := link.readlink()).name == str(but_of):
+                _native.Files.bring_back(store := link.readlink())
+                if store.name == str(but_of):
                     continue
                 if store.parent.name.startswith(".stencil-marks-"):
                     shutil.rmtree(store, ignore_errors=True)

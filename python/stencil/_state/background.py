@@ -28,6 +28,7 @@ class Background:
         self._earlier = {*threading.enumerate(), *_processes(), *files.programs()}
         self._consumers: set[threading.Thread] = set()
         """The threads that have been seen to wait for a queue. Elsewhere, they are at work."""
+        self._timers = _Timers()
         self._unfinished()
 
     def obstacle(self, patience_s: float) -> str | None:
@@ -53,8 +54,9 @@ class Background:
         # A pool whose threads drive jobs does not work for any of their loops.
         driving = files.driving_threads()
         of_jobs = [queue for it, queue in queues.items() if it.ident in driving]
+        standing = self._timers.standing()
         for thread in threading.enumerate():
-            if thread.ident in driving or queues.get(thread) in of_jobs:
+            if thread in standing or thread.ident in driving or queues.get(thread) in of_jobs:
                 continue
             is_queued = thread in queues and not queues[thread].empty()
             top = sys._current_frames().get(thread.ident or 0)
@@ -72,6 +74,41 @@ class Background:
                 self._consumers.add(thread)
             elif thread in self._consumers or thread in queues or thread not in self._earlier:
                 yield thread
+
+
+class _Timers:
+    """Tells the timers that stand for no step's work: heartbeats, which arm the next themselves,
+    and watchdogs, which the script cancels before they fire."""
+
+    def __init__(self) -> None:
+        self._looked_s = time.monotonic() - (time.time() - files.process_began())
+        self._due_s: dict[threading.Timer, float] = {}
+        """The earliest time at which each could fire."""
+        self._cancelled: list[object] = []
+
+    def standing(self) -> set[threading.Timer]:
+        began_s = time.monotonic()
+        for timer in [it for it in self._due_s if it.finished.is_set()]:
+            if time.monotonic() < self._due_s.pop(timer) and _code(timer) not in self._cancelled:
+                self._cancelled.append(_code(timer))
+        for it in threading.enumerate():
+            if type(it) is threading.Timer:
+                self._due_s.setdefault(it, self._looked_s + it.interval)
+        self._looked_s = began_s
+        return {it for it in self._due_s if _code(it) in self._cancelled or _arms_itself(it)}
+
+
+def _code(timer: threading.Timer) -> Any:
+    return getattr(timer.function, "__code__", timer.function)
+
+
+def _arms_itself(timer: threading.Timer) -> bool:
+    """Whether its function makes a timer, or calls a function or a method that does."""
+    names = getattr(_code(timer), "co_names", ())
+    owner = type(getattr(timer.function, "__self__", None))
+    known = getattr(timer.function, "__globals__", {}) | dict(vars(owner))
+    called = (getattr(known.get(it), "__code__", None) for it in names)
+    return any("Timer" in getattr(it, "co_names", ()) for it in (_code(timer), *called))
 
 
 def _variable(module: str, name: str) -> dict[Any, Any]:

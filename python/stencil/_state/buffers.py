@@ -75,8 +75,12 @@ class Buffers:
     def flush(self) -> str | None:
         """Hands all output to the system, or says which cannot be, and the remedy."""
         for reference in [*logging._handlerList]:  # type: ignore[attr-defined]
-            with suppress(ValueError, AttributeError):
+            # Logging survives such errors. A file that cannot be flushed is found below.
+            with suppress(ValueError, AttributeError, OSError):
                 reference().flush()
+        for program in files.programs():
+            with suppress(ValueError, AttributeError, OSError):
+                program.stdin.flush()
         now = {it for it in _descriptors() if it.number < 3 or files.is_scripts_file(it.path)}
         runtimes = _fortran_runtimes()
         if now != self.open or self._unowned or not all(_is_open(it()) for it in self._owners):
@@ -170,6 +174,8 @@ def _instances(kinds: tuple[type, ...]) -> list[Any]:
 
 def _is_open(owner: Any) -> bool:
     with suppress(ValueError):  # A layer may have been detached from its buffer.
+        if isinstance(owner, _loaded("scipy.io", "netcdf_file")):
+            owner = getattr(owner, "fp", None)
         is_dataset = isinstance(owner, _loaded("netCDF4", "Dataset"))
         is_closed = not owner.isopen() if is_dataset else getattr(owner, "closed", False)
         return owner is not None and not is_closed

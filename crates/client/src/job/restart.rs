@@ -50,6 +50,7 @@ impl Job {
         };
         self.has_resumable_loop = true;
         self.files.on_iteration(self.iteration);
+        self.rewind_to_loop(self.iteration > iteration)?;
         if self.iteration > iteration {
             self.block.begin_iteration();
             self.scratch.on_end_of_iteration();
@@ -74,6 +75,7 @@ impl Job {
         self.end_lasting_uses()?;
         self.issue_file_notes()?;
         self.make_room()?;
+        self.before_restart_point();
         self.backend()?.issue(statement)
     }
 

@@ -392,6 +392,10 @@ impl Session {
         self.stream.backlog()
     }
 
+    pub(crate) fn accepted(&self) -> StatementId {
+        self.stream.accepted()
+    }
+
     /// What had happened when this driver first opened the job.
     pub fn past(&self) -> Arc<Past> {
         self.past.clone().unwrap_or_default()

@@ -6,6 +6,7 @@
 
 mod copy;
 mod fence;
+pub mod for_drivers;
 #[cfg(any(test, fuzzing))]
 #[path = "tests/fuzzing.rs"]
 pub mod fuzzing;

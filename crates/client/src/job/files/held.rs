@@ -8,6 +8,7 @@ use std::fs;
 use std::path::Path;
 
 use stencil_model::FileNote;
+use stencil_paths::Reading;
 
 use crate::{Job, Result};
 
@@ -65,8 +66,17 @@ fn held_among<'a>(paths: &'a BTreeSet<String>, process: &str) -> Option<&'a Stri
 
 /// What each descriptor leads to, of the process with this name in `/proc`.
 pub(super) fn open_paths(process: &str) -> impl Iterator<Item = String> {
+    Reading::close_unneeded();
     let descriptors = fs::read_dir(format!("/proc/{process}/fd")).into_iter().flatten().flatten();
     descriptors.filter_map(|it| Some(it.path().read_link().ok()?.to_string_lossy().into()))
+}
+
+/// The paths that this process has open for writing.
+pub(super) fn written_paths() -> BTreeSet<String> {
+    let can_write = |it: &fs::DirEntry| it.metadata().is_ok_and(|it| !it.permissions().readonly());
+    let descriptors = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    let links = descriptors.filter(can_write).filter_map(|it| it.path().read_link().ok());
+    links.map(|it| it.to_string_lossy().into()).collect()
 }
 
 /// This process and its descendants in its own group, which leaves out a cluster that it has started.

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use stencil_durable::{Draft, seal, sync_changes, unseal};
+use stencil_paths::Reading;
 use stencil_paths::stores::if_there;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_128};
 
@@ -67,7 +68,7 @@ pub(super) fn skew_ms(mark: &Path) -> Option<i64> {
 }
 
 pub(super) fn hash(path: &str) -> u64 {
-    let Ok(file) = File::open(path) else { return ABSENT };
+    let Ok(file) = Reading::open(path.as_ref()) else { return ABSENT };
     let (mut file, mut hasher) = (BufReader::new(file), Xxh3Default::new());
     while let Ok(part @ [_, ..]) = file.fill_buf() {
         let len = part.len();
@@ -155,7 +156,7 @@ impl Mark {
     }
 }
 
-fn load_words<const N: usize>(file: &Path) -> Option<[u64; N]> {
+pub(super) fn load_words<const N: usize>(file: &Path) -> Option<[u64; N]> {
     let bytes = fs::read(file).ok()?;
     // The marks of a cluster of format 3 are the bare words.
     let bytes = if bytes.len() == 8 * N { &bytes } else { unseal(&mut &bytes[..])? };
@@ -164,7 +165,7 @@ fn load_words<const N: usize>(file: &Path) -> Option<[u64; N]> {
 }
 
 /// They are on disk before the change that they tell of can be.
-fn save_words(words: &[u64], file: &Path) -> io::Result<()> {
+pub(super) fn save_words(words: &[u64], file: &Path) -> io::Result<()> {
     let bytes = seal(&Vec::from_iter(words.iter().flat_map(|it| it.to_le_bytes())));
     // So few bytes are overwritten whole or not at all, and that takes only one sync.
     if let Some(mut file) = if_there(File::options().write(true).open(file))? {
@@ -176,9 +177,19 @@ fn save_words(words: &[u64], file: &Path) -> io::Result<()> {
 }
 
 /// Makes a folder of marks and the user's store around it, durably.
-fn make_folder(folder: &Path) -> io::Result<()> {
+pub(super) fn make_folder(folder: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     sync_changes(folder.ancestors().take(2))
+}
+
+/// `find` is that of [`Stores`].
+pub(super) fn place_of_mark(
+    find: fn(&Path) -> Option<PathBuf>,
+    job: u64,
+    path: &str,
+) -> Option<PathBuf> {
+    let name = format!("{job}/{:032x}", xxh3_128(path.as_bytes()));
+    Some(find(stencil_model::folder_of(path).as_ref())?.join(name))
 }
 
 /// Where one job keeps its marks.
@@ -195,9 +206,7 @@ pub(super) struct Stores {
 
 impl Stores {
     pub fn file_for(&self, path: &str) -> Option<PathBuf> {
-        let folder = Path::new(stencil_model::folder_of(path));
-        let name = format!("{}/{:032x}", self.job, xxh3_128(path.as_bytes()));
-        Some((self.find)(folder)?.join(name))
+        place_of_mark(self.find, self.job, path)
     }
 
     /// Keeps the mark of an input that the script replaces, with the digest that it has left if that
@@ -239,12 +248,13 @@ impl Stores {
         _ = symlink(store, self.links.join(format!("{name:032x}")));
     }
 
+    pub fn make(&self, store: &Path) -> io::Result<()> {
+        self.link(store);
+        if store.exists() { Ok(()) } else { make_folder(store) }
+    }
+
     pub fn save(&self, mark: &Mark, file: &Path) -> io::Result<()> {
-        mark.save(file).or_else(|error| {
-            let store = file.parent().ok_or(error)?;
-            self.link(store);
-            make_folder(store)?;
-            mark.save(file)
-        })
+        file.parent().filter(|_| !file.exists()).map_or(Ok(()), |store| self.make(store))?;
+        mark.save(file)
     }
 }

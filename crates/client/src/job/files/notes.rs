@@ -45,6 +45,7 @@ impl Job {
         let place = self.session().and_then(|it| it.replayed_place()).filter(|_| is_repeating);
         for ((path, access), before) in self.files.watch.take() {
             let uses = self.files.known.path(&path);
+            self.files.on_shared(&path, uses);
             let is_change = access > FileAccess::Update
                 || access == FileAccess::Update && Stamp::of(&path) != before;
             if is_change {
@@ -114,6 +115,7 @@ impl Job {
 
     /// Call it before the job finishes, which is the last chance to refuse a repeated update.
     pub(in crate::job) fn check_repeated_updates(&mut self) -> Result<()> {
+        self.drop_repeated_lines();
         self.files.watch.trail.compare_repeated(true);
         self.check_trail()
     }

@@ -14,6 +14,7 @@ use stencil_model::{Iteration, folder_of};
 
 use super::access::FileAccess;
 use super::marks::{ABSENT, Found, Mark, Stores, hash, skew_ms};
+use super::repeats::Repeats;
 
 /// Beyond so many paths, those that the driver has only read or only written are forgotten.
 const PATHS_MAX: usize = 1 << 16;
@@ -31,6 +32,13 @@ pub enum TrailUse {
     Touch,
     /// A library makes the file anew, although it has named it as if to update it.
     Creation,
+    /// It is not to count as ahead, since it has been [put back](super::rewind), or a logger rotates it.
+    Excused,
+}
+
+/// The moment at which an iteration begins.
+pub(super) fn moment_of(iteration: Iteration) -> u64 {
+    iteration.0 << OP_BITS
 }
 
 /// The uses that a process has made before its job opens, each with what it found.
@@ -43,6 +51,9 @@ pub struct EarlyUses {
 impl EarlyUses {
     /// Notes a use of an absolute path. Call it before the use is made.
     pub fn note(&mut self, path: &str, how: TrailUse) {
+        if how == TrailUse::Creation {
+            self.seen.remove(&(path.into(), TrailUse::Of(FileAccess::Update)));
+        }
         if how != TrailUse::Of(FileAccess::Look)
             && self.uses.len() < PATHS_MAX
             && self.seen.insert((path.into(), how))
@@ -93,6 +104,7 @@ struct Used {
     file: Option<PathBuf>,
     is_made: bool,
     is_ahead: bool,
+    is_excused: bool,
     /// Whether it has read it since it last replaced it.
     is_read: bool,
     /// From this moment on, the script may know whether it exists.
@@ -147,6 +159,7 @@ struct OpenTrail {
     /// How many of those were left when some were last forgotten.
     kept: usize,
     repeated: BTreeMap<String, Repeated>,
+    logs: Repeats,
     conflict: Option<(String, Conflict)>,
     has_changed: bool,
     /// Why the latest change may not be made.
@@ -168,6 +181,7 @@ impl Trail {
             used: BTreeMap::new(),
             kept: 0,
             repeated: BTreeMap::new(),
+            logs: Repeats::default(),
             conflict: None,
             has_changed: false,
             unmarked: None,
@@ -198,8 +212,53 @@ impl Trail {
     }
 
     pub fn on_iteration(&self, iteration: Iteration) {
-        self.moment.fetch_max(iteration.0 << OP_BITS, Relaxed);
+        self.moment.fetch_max(moment_of(iteration), Relaxed);
         self.compare_repeated(false);
+    }
+
+    pub fn moment(&self) -> u64 {
+        self.moment.load(Relaxed)
+    }
+
+    /// Has the next use of `path` judged as the first.
+    pub fn forget(&self, path: &str) {
+        self.with_open(|open, _| open.used.remove(path));
+    }
+
+    /// Notes that this driver may add again what follows the first `len` bytes of a log.
+    pub fn expect_repeats(&self, path: &str, len: u64) {
+        self.with_open(|open, _| {
+            open.logs.begin(path, len, Found::at(path, true).len, &open.stores)
+        });
+    }
+
+    /// The lines that follow the set-up's are those of the steps that are skipped.
+    pub fn on_skipped(&self) {
+        self.with_open(|open, _| open.logs.forget(|_| true));
+    }
+
+    pub fn keep_repeated_lines(&self) {
+        self.with_open(|open, _| open.logs.end());
+    }
+
+    pub fn are_repeats_due(&self) -> bool {
+        self.with_open(|open, _| open.logs.is_due()).unwrap_or(false)
+    }
+
+    /// Leaves alone each log that `is_shared` with tasks.
+    pub fn drop_repeats(&self, is_shared: impl Fn(&str) -> bool) -> Vec<(String, u64)> {
+        let compare = |open: &mut OpenTrail, _| {
+            for path in open.logs.compare(is_shared) {
+                let Some(mut used) = open.used.remove(&path) else { continue };
+                used.is_ahead = false;
+                if let Some(mark) = used.mark {
+                    open.save(&path, &mut used, Mark { is_doubled: false, ..mark });
+                }
+                open.used.insert(path, used);
+            }
+            open.logs.unbroken_lens()
+        };
+        self.with_open(compare).unwrap_or_default()
     }
 
     pub fn is_in_first_iteration(&self) -> bool {
@@ -312,6 +371,15 @@ impl OpenTrail {
                 _ = used.file.as_ref().map(fs::remove_file);
             }
         }
+        if how == TrailUse::Of(FileAccess::Add)
+            && let Some(mark) = used.mark.filter(|it| used.count == 0 && now <= it.first_until)
+        {
+            let len = if mark.first == ABSENT { 0 } else { mark.first };
+            self.logs.begin(path, len, found(true).len, &self.stores);
+        } else if matches!(how, TrailUse::Of(it) if it >= FileAccess::Update && it != FileAccess::Add)
+        {
+            self.logs.forget(|it| it == path);
+        }
         match self.judge(path, &mut used, how, found, now) {
             Ok(Some(access)) => self.follow(path, &mut used, access, found, now),
             Ok(None) => {}
@@ -340,6 +408,11 @@ impl OpenTrail {
             TrailUse::Of(access) => access,
             TrailUse::Question => FileAccess::Look,
             TrailUse::Touch | TrailUse::Creation => FileAccess::Replace,
+            TrailUse::Excused => {
+                (used.is_excused, used.is_ahead, used.misled) = (true, false, None);
+                self.repeated.remove(path);
+                return Ok(None);
+            }
         };
         if used.misled == Some((access, now)) {
             return Err(Conflict::Misled);
@@ -352,6 +425,7 @@ impl OpenTrail {
             let is_there = here.len != ABSENT;
             let is_remade = access >= FileAccess::Replace || self.is_changed_unobserved(used, here);
             let is_ahead = match used.mark {
+                _ if used.is_excused => false,
                 Some(mark) => mark.is_ahead(here, now) && (is_there || !mark.is_made),
                 None => self.programs.is_some_and(|it| {
                     (it.since..=it.until).contains(&now) && here.changed_ms >= it.first
@@ -364,7 +438,7 @@ impl OpenTrail {
             };
             used.asked = used.asked.into_iter().chain(asked).min();
             if used.mark.is_some_and(|it| asked.is_some_and(|asked| asked <= it.first_until))
-                && !is_remade
+                && !(is_remade || used.is_excused)
                 && is_there == (mark.first == ABSENT)
             {
                 if !is_there && now < mark.first_until {
