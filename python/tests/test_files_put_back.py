@@ -155,3 +155,18 @@ def test_copies_do_not_pile_up(drive: Drive, cluster: Cluster) -> None:  # noqa:
     assert 2 <= len([*store.glob("*/copy-*")]) <= 4
     assert drive("run", script.replace("steps(6", "steps(40"))[0] == "40"
     assert not store.exists()
+
+
+def test_the_rerun_of_a_finished_job_writes_its_answer_again(drive: Drive, tmp_path: Path) -> None:  # noqa: F811
+    script = f"""
+    os.chdir({str(tmp_path)!r})
+    with stencil.Job(workers=1) as job:
+        u = job.grid((2,), (1,)).field("u", 7.0)
+        with open("answer", "w") as file:
+            print(u.fetch(), file=file)
+    if not os.path.exists(".stencil-killed"):
+        os.mkdir(".stencil-killed")
+        os.kill(os.getpid(), 9)
+    """
+    drive("submit", script)
+    assert (tmp_path / "answer").read_text() == "[7. 7.]\n"

@@ -51,24 +51,25 @@ PARTS = [
 
 
 def results(*folders: Path) -> dict[Path, object]:
-    """The files of a run that went through these folders. A log may repeat lines."""
+    """The files of a run that went through these folders."""
     found: dict[Path, object] = {}
     for folder in folders:
         for path in filter(Path.is_file, folder.rglob("[!.]*")):
-            data = path.read_bytes()
-            lines = [*dict.fromkeys(data.splitlines())]
-            found[path.relative_to(folder)] = lines if path.suffix == ".log" else data
+            found[path.relative_to(folder)] = path.read_bytes()
     return found
+
+
+def generate(chance: random.Random) -> str:
+    set_up, body = zip(*chance.sample(PARTS, 4), strict=True)
+    parts = {"set_up": "\n".join(set_up), "body": "\n    ".join(body)}
+    return "import stencil.state" + HEAD.format(period=chance.randint(1, 3), **parts)
 
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("cut", ["kill", "second driver", "export", "export and move"])
 def test_a_cut_leaves_no_trace(cluster: Cluster, tmp_path: Path, cut: str, seed: int) -> None:
     chance = random.Random(f"{cut} {seed}")
-    set_up, body = zip(*chance.sample(PARTS, 4), strict=True)
-    parts = {"set_up": "\n".join(set_up), "body": "\n    ".join(body)}
-    text = HEAD.format(period=chance.randint(1, 3), **parts)
-    (script := tmp_path / "model.py").write_text("import stencil.state" + text)
+    (script := tmp_path / "model.py").write_text(generate(chance))
     whole, first, other = folders = [tmp_path / it for it in ("whole", "first", "other")]
     for folder in folders:
         folder.mkdir()
@@ -90,3 +91,24 @@ def test_a_cut_leaves_no_trace(cluster: Cluster, tmp_path: Path, cut: str, seed:
     finally:
         old.kill()
     assert results(first, other) == results(whole)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_nor_does_a_drain_of_the_drivers_machine(
+    own_cluster: Cluster, tmp_path: Path, seed: int
+) -> None:
+    chance = random.Random(f"drain {seed}")
+    text = generate(chance).replace(
+        "sys.argv[1:]:", "sys.argv[2:] and not Path('.stencil-cut').exists():"
+    )
+    (script := tmp_path / "model.py").write_text(f"import os, sys; os.chdir(sys.argv[1])\n{text}")
+    whole, cut = folders = [tmp_path / it for it in ("whole", "cut")]
+    for folder in folders:
+        folder.mkdir()
+    run("run", script, "--reference", "--", whole)
+    own_cluster.run("submit", script, "--name", "job", "--", cut, chance.randint(4, 7), cwd=cut)
+    wait_for((cut / ".stencil-cut").exists)
+    (first,) = own_cluster.folder.glob("m*/drivers/*/output.log")
+    own_cluster.run("drain", first.parents[2].name)
+    own_cluster.run("wait", "job")
+    assert results(cut) == results(whole)

@@ -229,7 +229,6 @@ INTERRUPTED = """
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the abandoned fetch is recorded too")
 def test_a_driver_that_repeated_an_interrupted_fetch_can_be_run_again(
     own_cluster: Cluster, tmp_path: Path
 ) -> None:

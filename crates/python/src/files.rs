@@ -157,7 +157,11 @@ impl Uses {
         let Some(results) = &self.finished else { return false };
         let is_new =
             |(it, change): &(String, Change)| change.is_made && Path::new(path).starts_with(it);
-        let is_as_left = |it| (TOOLS.version)(path).map(ResultKind::Rewritten).as_ref() == Some(it);
+        // An earlier rerun may have emptied it, and died.
+        let is_as_left = |it: &_| match (it, (TOOLS.version)(path)) {
+            (&ResultKind::Rewritten(left), Some(now)) => now == left || now.file_len() == Some(0),
+            _ => false,
+        };
         !(self.changes.iter().any(is_new)
             || self.jobs.iter().filter_map(Weak::upgrade).any(|it| it.is_in_output(path))
             || results.get(path).is_some_and(is_as_left))

@@ -55,6 +55,8 @@ struct Bookmark(client::Bookmark);
 struct Driver {
     job: client::Job,
     checksum: Option<KernelRef>,
+    /// The moment, the field and the range of partitions of a fetch that has not returned.
+    unanswered: Option<(u64, client::FieldRef, (u32, u32))>,
     bar: Option<bar::Following>,
     /// Whether a call has said that the job has failed or refused its driver.
     has_raised_end: bool,
@@ -72,6 +74,7 @@ impl Job {
         let driver = Unforked::new(Arc::new(Mutex::new(Driver {
             job,
             checksum: None,
+            unanswered: None,
             bar,
             has_raised_end: false,
         })));
@@ -672,11 +675,18 @@ impl Job {
     ) -> PyResult<Pieces<'py>> {
         let (first, last) =
             some.iter().flatten().fold((u32::MAX, 0), |(a, b), &id| (a.min(id), b.max(id)));
-        self.checksum(field, some.as_ref().map(|_| (first, last)))?;
+        // A script that was interrupted asks again, and its rerun will ask only once.
+        let asked = || PyResult::Ok(Some((self.driver()?.job.moment(), field.0, (first, last))));
+        let unanswered = self.driver()?.unanswered;
+        if unanswered != asked()? {
+            self.checksum(field, some.as_ref().map(|_| (first, last)))?;
+        }
+        self.driver()?.unanswered = asked()?;
         let indices =
             indices.into_iter().map(|(start, end, step)| Indices { range: start..end, step });
         let pieces =
             self.call(|job| job.fetch_items(field.0, some.map(partitions), indices.collect()))?;
+        self.driver()?.unanswered = None;
         Ok(pieces.into_iter().map(|(id, piece)| (id.0, PyBytes::new(py, &piece))).collect())
     }
 

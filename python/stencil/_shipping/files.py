@@ -138,7 +138,8 @@ def observe() -> None:
         _protect(cluster, name, is_repeated)
     else:
         _protect_unended_job()
-    _files.set_removed_aside("STENCIL_RESUMED" in os.environ)
+    # A submitted script learns only from its job whether that is resumed.
+    _files.set_removed_aside("STENCIL_RESUMED" in os.environ or "STENCIL_SUBMISSION" in os.environ)
     _files.observe()
     listen()
 
@@ -154,6 +155,8 @@ def follow(job: _native.Job, name: str, trail: Path | None) -> None:
         )
     if not _jobs:
         left_behind.clear()
+    if name == os.environ.get("STENCIL_JOB") and not job.exported_place():
+        drop_set_aside()
     since_ms = None if _files.is_observed else int(1000 * process_began())
     was_protected, _protected = bool(_protected) or name == os.environ.get("STENCIL_JOB"), None
     job.watch_files(_files, was_protected, [*changes().items()], since_ms, trail)

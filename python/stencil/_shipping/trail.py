@@ -48,7 +48,9 @@ class Trail:
             with suppress(OSError):
                 self.folder.parent.mkdir(exist_ok=True)
                 self._unended.write_text(str(incarnation))
-        self._erase_marks(but_of=incarnation)
+        # A resume may want the copies of the job that it comes from.
+        author = (job.exported() or [None])[0]
+        self._erase_marks(but_of=(incarnation, author and author[0]))
         unended.note_opened(self.folder.parents[1], self._name)
 
     def _refusal(self) -> Refused:
@@ -76,12 +78,12 @@ class Trail:
         self.note_end()
 
     @files.unobserved()
-    def _erase_marks(self, but_of: int | None = None) -> None:
+    def _erase_marks(self, but_of: tuple[object, ...] = ()) -> None:
         """Deletes the marks of this name's jobs, and first returns what they had set aside."""
         for link in self.folder.with_suffix(".stores").glob("*"):
             with suppress(OSError):
                 _native.Files.bring_back(store := link.readlink())
-                if store.name == str(but_of):
+                if store.name in map(str, but_of):
                     continue
                 if store.parent.name.startswith(".stencil-marks-"):
                     shutil.rmtree(store, ignore_errors=True)

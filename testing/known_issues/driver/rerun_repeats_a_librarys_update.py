@@ -1,27 +1,26 @@
-"""The script keeps a NetCDF file open, and adds a record in each step. Its rerun adds those again."""
+"""The script adds a record to an SQLite database in each step. Its rerun adds those again."""
 
 from _scripts import loop
 from kit import main, up, write
 
 BEFORE = """
-import netCDF4
-if not os.path.exists("series.nc"):
-    with netCDF4.Dataset("series.nc", "w", format="NETCDF3_CLASSIC") as file:
-        file.createVariable("x", "i4", [file.createDimension("time").name])
-file = netCDF4.Dataset("series.nc", "a")
+import sqlite3
+db = sqlite3.connect("series.db")
+db.execute("create table if not exists series (step)")
 """
 BODY = """
 job.launch(add, write(u), 1.0)
-file["x"][len(file["x"])] = step
-file.sync()
+db.execute("insert into series values (?)", [step])
+db.commit()
 if step == 2 and "die" in sys.argv:
     job.wait()
     os._exit(9)
 """
+COUNT = '*db.execute("select count(*) from series").fetchone()'
 
 
 def case():
-    script = write("model.py", loop(BEFORE, None, BODY, 'len(file["x"])', steps=5))
+    script = write("model.py", loop(BEFORE, None, BODY, COUNT, steps=5))
     cluster = up("--controllers", 1)
     cluster.run("run", script, "--name", "job", "--", "die")
     found = cluster.run("run", script, "--name", "job")

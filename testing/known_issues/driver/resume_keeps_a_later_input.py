@@ -1,4 +1,4 @@
-"""After an export, the loop first reads an input and then replaces it. A resume reads the last."""
+"""Tasks first read an input after an export, and the script replaces it once its job has ended."""
 
 from _scripts import loop
 from kit import main, need, up, write
@@ -14,23 +14,21 @@ BODY = """
 job.wait()
 if step == 2 and "die" in sys.argv:
     os._exit(9)
-if step == 4:
-    np.savetxt("rate", [100])
 job.launch(force, write(u)) if step > 2 else job.launch(add, write(u), 1.0)
 """
 
 
 def case():
-    script = write("model.py", loop(BEFORE, "", BODY, steps=5))
+    script = write("model.py", loop(BEFORE, "", BODY, steps=5) + 'np.savetxt("rate", [100])')
     write("rate", "1")
     cluster = up("--controllers", 1)
     cluster.run("run", script, "--name", "job", "--", "die")
     cluster.run("export", "job", "export").checked()
     whole = cluster.run("run", script, "--name", "job")
-    need(whole.answer == ["104.0"], whole)
+    need(whole.answer == ["5.0"], whole)
     found = cluster.run("run", script, "--name", "job", "--resume-from", "export")
     if found.code == 0 and found.answer != whole.answer:
-        return f"the resumed job gives {found.answer}, and plain Python gives 104"
+        return f"the resumed job gives {found.answer}, and plain Python gives 5"
 
 
 main(case)

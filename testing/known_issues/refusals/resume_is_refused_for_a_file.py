@@ -1,25 +1,20 @@
-"""A script cannot be resumed from its own export.
+"""A script cannot be resumed from its own export, since tasks have gone on to update a file.
 
-Give `updated` for a file that tasks have updated since the export, or `replaced` for an input that
-a program replaces where the export was cut, under plain `python`. With --control the first file is
-put back, and the second script runs under `stencil run`.
+With --control that file is put back.
 """
 
-import sys
 from pathlib import Path
 
 from kit import CONTROL, STENCIL, Process, main, need, up, write
 
-IS_UPDATED = "updated" in sys.argv
-MODEL = f"""
+MODEL = """
 import os, sys
 import numpy as np
 import stencil
 
 def force(u):
     u += np.loadtxt("rate").sum()
-    if {IS_UPDATED}:
-        np.savetxt("rate", u)
+    np.savetxt("rate", u)
 
 with stencil.Job("sea", workers=1) as job:
     u = job.grid((1,), (1,)).field("u")
@@ -28,8 +23,6 @@ with stencil.Job("sea", workers=1) as job:
             job.wait()
             if "die" in sys.argv:
                 os._exit(9)
-            if not {IS_UPDATED}:
-                os.system("echo 9 > rate")
         job.launch(force, stencil.write(u))
     u.fetch()
 """
@@ -38,12 +31,12 @@ with stencil.Job("sea", workers=1) as job:
 def case() -> str | None:
     cluster, rate = up("--controllers", 1), Path(write("rate", "1\n"))
     script = write("model.py", MODEL)
-    line = (STENCIL, "run", script, "--") if IS_UPDATED or CONTROL else (sys.executable, script)
+    line = STENCIL, "run", script, "--"
     first = Process(*line, "die").finish()
     need(first.code == 9, first)
     cluster.run("export", "sea", "export").checked()
     exported = rate.read_bytes()
-    (Process(*line).finish() if IS_UPDATED else cluster.run("cancel", "sea")).checked()
+    Process(*line).finish().checked()
     if CONTROL:
         rate.write_bytes(exported)
     cluster.run("resume", "export").checked()

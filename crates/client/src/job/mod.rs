@@ -250,7 +250,9 @@ impl Job {
     pub fn finish(&mut self) -> Result<()> {
         if !self.finishing {
             self.check_import_is_ahead(true)?;
+            self.hear_of_last_inputs()?;
             self.check_repeated_updates()?;
+            self.state_final_versions();
             self.cut("finish")?;
             self.follow_record(Cause::Landmark)?;
             self.make_room()?;

@@ -298,6 +298,10 @@ impl Session {
         if self.replay.is_some() {
             return self.answer = self.replaying(|replay, _| replay.fetch(&selection));
         }
+        // A driver that was interrupted asks again, and its rerun will ask only once.
+        if self.answer.is_some() && self.unrecorded.as_ref().is_some_and(|it| it.0 == selection) {
+            return;
+        }
         self.record_fetch();
         self.answer = None;
         self.fetcher = Some(Fetcher::new(Fetch { after: self.stream.issued(), selection }));
@@ -392,8 +396,9 @@ impl Session {
         self.stream.backlog()
     }
 
-    pub(crate) fn accepted(&self) -> StatementId {
-        self.stream.accepted()
+    /// How many statements are both logged and committed.
+    pub(crate) fn settled(&self) -> StatementId {
+        StatementId(self.stream.accepted().0 - self.stream.backlog())
     }
 
     /// What had happened when this driver first opened the job.

@@ -157,6 +157,12 @@ impl Known {
         }
     }
 
+    pub fn is_as_stated(&self, path: &str) -> bool {
+        self.inputs
+            .get(path)
+            .is_some_and(|it| it.stamp == Some(Stamp::of(path)) && it.inherited.is_none())
+    }
+
     /// Notes that tasks may find any version at `path`.
     pub fn on_unstated(&mut self, path: &str) {
         self.inputs.remove(path);

@@ -233,6 +233,11 @@ impl Stores {
         })
     }
 
+    /// The mark of the job from whose export this one was resumed, unless that has finished.
+    pub fn exported_mark(&self, path: &str) -> Option<Mark> {
+        Mark::load(&place_of_mark(self.find, self.exported?, path)?)
+    }
+
     pub fn lasting_file_for(&self, path: &str) -> Option<PathBuf> {
         let file = self.file_for(path)?;
         Some(file.parent()?.with_file_name("replaced").join(file.file_name()?))

@@ -94,7 +94,7 @@ pub(super) struct Files {
     tools: FileTools,
     known: Known,
     following: Option<Following>,
-    /// The restart points that may be the newest in the log: each with its moment.
+    /// The restart points from which a rerun or a resume may begin: each with its moment.
     points: VecDeque<(StatementId, u64)>,
     /// What the driver knew before it made the uses that are in `watch`.
     before_uses: Knowledge,
@@ -126,6 +126,8 @@ pub(super) struct Files {
     read_in_set_up: BTreeSet<String>,
     /// The files of earlier drivers and their tasks that this driver has replaced or removed.
     rewritten: BTreeSet<String>,
+    /// The files that the script has written last.
+    last_written: VecDeque<String>,
     /// What tasks have written since the driver last looked at its own open files.
     newly_written: BTreeSet<String>,
     /// The attempt in which it last looked at those of its programs.
@@ -144,6 +146,13 @@ impl Files {
     fn on_shared(&self, path: &str, uses: TaskUses) {
         let following = self.following.iter().filter(|_| uses.is_read || uses.changed.is_some());
         following.for_each(|it| it.on_shared(path, uses.changed.is_some()));
+    }
+
+    fn on_input(&self, path: &str, uses: TaskUses) {
+        if uses.is_read && uses.changed.is_none() {
+            self.watch.exported.on_read_by_task(path);
+            self.watch.trail.on_input(path, self.watch.exported.names(path));
+        }
     }
 
     pub(super) fn on_iteration(&self, iteration: Iteration) {
@@ -214,6 +223,8 @@ impl Job {
             let is_rerun = past.logged > StatementId::default();
             watch.trail.open(folder, stores, is_rerun, unobserved_since_ms);
             watch.trail.add_early_uses(early);
+            let files = &self.files;
+            files.known.paths().for_each(|it| files.on_input(it, files.known.path(it)));
         }
         for path in early.inherited(unobserved_since_ms) {
             self.check_not_outdated(path, FileAccess::Read)?;
@@ -251,6 +262,9 @@ impl Job {
     /// Like [`Job::launch`], for a kernel that can use files. Call [`Job::wait_for_writers`] next.
     /// `is_first` says that this driver has not launched the kernel's code before.
     pub fn launch_with_files(&mut self, launch: &Launch, is_first: bool) -> Result<Vec<Value>> {
+        if self.files.is_released {
+            self.files.watch.note_unobserved_changes();
+        }
         self.state_uses()?;
         self.learn_of_files();
         let kernel = launch.kernel.id_in(self.owner)?;
@@ -373,6 +387,9 @@ impl Job {
             self.note(FileNote::Unobserved { known: self.files.known.until, is_lasting: false });
         }
         self.release_inputs();
+        if !is_observed && !self.is_repeating() {
+            self.files.watch.exported.before_unobserved_program();
+        }
         Ok(())
     }
 
@@ -479,6 +496,7 @@ impl Job {
                     self.files.newly_written.insert(path.clone());
                 }
                 self.files.on_shared(path, *uses);
+                self.files.on_input(path, *uses);
                 let is_inherited = uses.left.is_some() && uses.changed < Some(end);
                 self.files
                     .watch

@@ -11,6 +11,7 @@ use crate::{Job, Result};
 
 /// A use that is made so often with no wait between is stated as lasting, and then costs nothing.
 const REPEATS_MAX: u32 = 8;
+const LAST_WRITTEN_MAX: usize = 32;
 
 impl Job {
     /// Like [`Self::state_uses`], and says that none of them is repeated unless it is stated again.
@@ -56,6 +57,11 @@ impl Job {
             self.check_no_repeats(&path, access)?;
             if access >= FileAccess::Replace && place.is_some() && uses.changed.is_some() {
                 self.files.rewritten.insert(path.clone());
+            }
+            if access == FileAccess::Replace {
+                self.files.last_written.retain(|it| *it != path);
+                self.files.last_written.push_front(path.clone());
+                self.files.last_written.truncate(LAST_WRITTEN_MAX);
             }
             let is_stated = is_change && place.is_none() && self.id().is_some();
             let exported = &self.files.watch.exported;
@@ -108,6 +114,23 @@ impl Job {
         self.save_after_change(has_changed_input)
     }
 
+    /// States the files that were still being written when they were stated. The rerun of a finished
+    /// job may replace only the versions that the job knows.
+    pub(in crate::job) fn state_final_versions(&mut self) {
+        for path in std::mem::take(&mut self.files.last_written) {
+            let uses = self.files.known.path(&path);
+            let is_shared = uses.is_read || uses.changed.is_some();
+            if !(is_shared
+                || self.is_catching_up()
+                || self.id().is_none()
+                || self.files.known.is_as_stated(&path))
+            {
+                let version = (self.files.tools.version)(&path);
+                self.state_use(path, DriverUse::Written(version));
+            }
+        }
+    }
+
     /// Notes the files that the process has made before [`Job::watch_files`].
     pub fn note_made(&mut self, made: Vec<String>) {
         self.files.rewritten.extend(made);
@@ -130,6 +153,14 @@ impl Job {
             return Ok(());
         };
         let what = match why {
+            Conflict::ExportedInput => {
+                let why = format!(
+                    "tasks have read `{path}`, which the exported script went on to replace. Put it \
+                     back as it was and resume again, or give each version of a file a name of its own"
+                );
+                self.fail(why.clone());
+                return self.refuse(why);
+            }
             Conflict::Read if path.ends_with('/') => format!(
                 "lists `{path}`, in which its earlier run later made or removed files. Give each \
                  version of a file a name of its own, and open it by that name; or write to \

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use stencil_model::Iteration;
+
 use super::trail::moment_of;
 use super::{Files, Rewind};
 use crate::{Job, Result};
@@ -11,14 +13,22 @@ impl Job {
     /// Call it before [`Job::watch_files`].
     pub fn rewind_files(&mut self, rewind: &Arc<Rewind>) -> Result<()> {
         let past = self.backend()?.past();
-        let ahead = past.newest_point.as_ref().map(|it| moment_of(it.at.iteration));
+        let export = past.origin.as_ref().map(|it| &it.contents.description);
+        let cut = export.filter(|it| it.restart_point.is_some()).map(|it| Iteration(it.iteration));
+        let ahead = past.newest_point.as_ref().map(|it| it.at.iteration).or(cut).map(moment_of);
+        let exported = export.and_then(|it| it.author).map(|[job, _]| job);
         let is_rerun = self.driver_number()?.number > 1;
         let job = self.incarnation().map(|it| (it.0, &self.files.watch));
-        match rewind.open(job, is_rerun, ahead.filter(|&it| it > 0)) {
+        match rewind.open(job, exported, is_rerun, ahead.filter(|&it| it > 0)) {
             Ok(following) => self.files.following = following,
             Err(path) => self.refuse_once(&path, "has begun another job")?,
         }
         Ok(())
+    }
+
+    /// How far the script has come. It grows with each op and each iteration.
+    pub fn moment(&self) -> u64 {
+        self.files.watch.trail.moment()
     }
 
     /// Like [`Job::is_catching_up`], for a script that may then leave out changes to its files.
@@ -48,23 +58,35 @@ impl Job {
             self.files.watch.trail.on_skipped();
         }
         match self.files.following.as_ref().map(|it| it.on_loop(has_skipped)) {
-            Some(Err(path)) => self.refuse_once(&path, "keeps it open while it skips steps"),
+            Some(Err(path)) => {
+                self.refuse_once(&path, "skips steps whose changes cannot be given to it")
+            }
             _ => Ok(()),
         }
     }
 
     pub(in crate::job) fn before_restart_point(&mut self) {
-        let Some((issued, accepted)) = self.session().map(|it| (it.issued(), it.accepted())) else {
+        let Some((issued, settled)) = self.session().map(|it| (it.issued(), it.settled())) else {
             return;
         };
         self.settle_files();
         let Files { following, points, .. } = &mut self.files;
-        while points.get(1).is_some_and(|it| it.0 < accepted) {
+        while points.get(1).is_some_and(|it| it.0 < settled) {
             points.pop_front();
         }
-        let logged = points.front().filter(|it| it.0 < accepted).map_or(0, |it| it.1);
-        following.iter().for_each(|it| it.before_point(logged));
+        let committed = points.front().filter(|it| it.0 < settled).map_or(0, |it| it.1);
+        following.iter().for_each(|it| it.before_point(committed));
         points.push_back((issued, moment_of(self.iteration)));
+    }
+
+    /// A resumed job may not finish before its driver knows which inputs its tasks have read.
+    pub(in crate::job) fn hear_of_last_inputs(&mut self) -> Result<()> {
+        if self.files.may_be_running && self.origin().is_some() && !self.is_catching_up() {
+            self.cut("finish")?;
+            self.backend()?.wait()?;
+            self.learn_of_files();
+        }
+        Ok(())
     }
 
     /// Notes that a log had this length after the steps that this driver skips.

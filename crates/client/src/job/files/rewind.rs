@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -57,6 +57,8 @@ struct Run {
     driver: u64,
     /// The job that is open, or that the script is expected to continue.
     job: Option<u64>,
+    /// The job from whose export that was resumed.
+    exported: Option<u64>,
     watch: Option<Weak<FileWatch>>,
     is_rerun: bool,
     is_caught_up: bool,
@@ -145,6 +147,7 @@ impl Rewind {
     pub(super) fn open(
         self: &Arc<Self>,
         job: Option<(u64, &Arc<FileWatch>)>,
+        exported: Option<u64>,
         is_rerun: bool,
         ahead: Option<u64>,
     ) -> Result<Option<Following>, String> {
@@ -164,6 +167,7 @@ impl Rewind {
                 (state.run.watch, state.run.is_off) = (Some(Weak::new()), true);
                 return Ok(Some(Following(self.clone())));
             };
+            state.run.exported = exported;
             state.open(job, watch, is_rerun, ahead);
             Ok(Some(Following(self.clone())))
         })
@@ -202,8 +206,8 @@ impl Following {
         })
     }
 
-    /// Notes that the resumable loop has begun. Fails with a path that the script holds open, and
-    /// that lacks the changes of skipped steps.
+    /// Notes that the resumable loop has begun. Fails with a path that was put back for the set-up,
+    /// and cannot be given the changes of the skipped steps.
     pub fn on_loop(&self, has_skipped: bool) -> Result<(), String> {
         self.0.with(|state| {
             state.settle();
@@ -212,9 +216,9 @@ impl Following {
         })
     }
 
-    /// Call it before a restart point, with the moment of the newest that is in the log.
-    pub fn before_point(&self, logged: u64) {
-        self.0.with(|state| state.before_point(logged));
+    /// Call it before a restart point, with the moment of the newest that is committed.
+    pub fn before_point(&self, committed: u64) {
+        self.0.with(|state| state.before_point(committed));
     }
 }
 
@@ -235,10 +239,11 @@ impl State {
         let Self { run, paths, .. } = self;
         (run.job, run.watch) = (Some(job), Some(Arc::downgrade(watch)));
         (run.is_rerun, run.ahead) = (is_rerun, ahead);
-        paths.retain(|_, it| !is_rerun || it.shelf.is_some() || it.changed.is_some());
         for (path, it) in paths {
             let early = it.early.take();
-            if is_rerun && it.shelf.is_none() {
+            if it.shelf.is_none() && it.changed.is_none() {
+                *it = Followed { is_read: it.is_read, is_missed: it.is_missed, ..run.meet(path) };
+            } else if is_rerun && it.shelf.is_none() {
                 it.flags |= UNFIT;
             } else if let Some((span, status, contents)) = early {
                 run.keep(path, it, span, Some((&status, &contents)));
@@ -347,9 +352,11 @@ impl State {
             let Some(shelf) = it.shelf.as_mut().filter(|it| is_given && it.has(LOOPED)) else {
                 continue;
             };
-            if open.contains(path) && shelf.has(HELD) {
+            let next = shelf.spans().into_iter().find(|it| it.until >= run.start);
+            let is_pruned = aside.contains(path) && next.is_some_and(|it| it.since > run.start);
+            if open.contains(path) && (shelf.has(HELD) || !aside.contains(path)) {
                 continue;
-            } else if open.contains(path) || shelf.bring_back(false).is_err() {
+            } else if is_pruned || open.contains(path) || shelf.bring_back(false).is_err() {
                 it.flag(UNFIT);
                 return Err(path.clone());
             }
@@ -360,7 +367,7 @@ impl State {
         Ok(())
     }
 
-    fn before_point(&mut self, logged: u64) {
+    fn before_point(&mut self, committed: u64) {
         self.settle();
         let Self { run, paths, .. } = self;
         let now = run.now();
@@ -372,7 +379,7 @@ impl State {
             it.flag(if it.flags & MADE != 0 && it.shelf.is_some() { HELD | LOOPED } else { UNFIT });
             run.keep(&path, it, Span { since: now, until: now, asked: None }, None);
         }
-        paths.values().flat_map(|it| &it.shelf).for_each(|it| it.prune(logged));
+        paths.values().flat_map(|it| &it.shelf).for_each(|it| it.prune(committed));
     }
 }
 
@@ -398,11 +405,12 @@ impl Run {
         self.watch().map_or(0, |it| it.trail.moment())
     }
 
-    fn folder_for(&self, path: &str) -> Option<PathBuf> {
-        Some(place_of_mark(self.tools.marks, self.job?, path)?.with_extension("copies"))
+    fn folder_for(&self, path: &str, job: Option<u64>) -> Option<PathBuf> {
+        Some(place_of_mark(self.tools.marks, job?, path)?.with_extension("copies"))
     }
 
-    fn beat_in(&mut self, store: PathBuf) -> io::Result<()> {
+    fn beat_for(&mut self, shelf: &Path) -> io::Result<()> {
+        let store = shelf.parent().expect("it lies in a store").to_owned();
         if !self.hearts.contains_key(&store) {
             let heart = Heart::start(&store, self.driver)?;
             self.hearts.insert(store, heart);
@@ -411,15 +419,18 @@ impl Run {
     }
 
     fn meet(&mut self, path: &str) -> Followed {
-        let folder = self.is_rerun.then(|| self.folder_for(path)).flatten();
-        let Some(mut shelf) = folder.and_then(|it| Shelf::load(it, self.tools)) else {
+        let load = |job| Shelf::load(self.folder_for(path, job)?, self.tools);
+        let own = load(self.job.filter(|_| self.is_rerun));
+        // A driver that lives keeps its files, unless this one has taken its job.
+        let has_taken = own.is_some() && self.watch.is_some();
+        let found = own.or_else(|| load(self.exported));
+        let Some((mut shelf, Some(folder))) = found.map(|it| (it, self.folder_for(path, self.job)))
+        else {
             return Followed::default();
         };
-        // An earlier driver that lives has the job until this one opens it.
-        let is_free = self.watch.is_some() || !Heart::has_other(shelf.store(), self.driver);
-        if !is_free
-            || self.beat_in(shelf.store().into()).is_err()
-            || shelf.take_over(path, self.driver).is_err()
+        if !has_taken && Heart::has_other(shelf.store(), self.driver)
+            || self.beat_for(&folder).is_err()
+            || shelf.take_over(path, self.driver).and_then(|()| shelf.move_to(folder)).is_err()
         {
             return Followed { flags: UNFIT, ..Followed::default() };
         }
@@ -447,12 +458,10 @@ impl Run {
         };
         let Some(&span) = span.filter(|_| !is_others) else { return Ok(false) };
         let is_in_place = shelf.is_in_place(span, path);
-        let is_unmade = Some(now) <= span.asked;
+        let is_unmade = how == TrailUse::Question && Some(now) <= span.asked;
+        let is_too_early = Some(now) <= span.asked && !is_unmade && now < span.since;
         // A file that was only made may be a cache, or a seed that must not be drawn again.
-        if is_unmade && (how != TrailUse::Question || is_in_place) {
-            return Ok(false);
-        } else if is_unmade && may_skip {
-            it.flags |= UNFIT;
+        if is_too_early || is_unmade && (is_in_place || may_skip) {
             return Ok(false);
         } else if is_in_place {
             return Ok(true);
@@ -555,8 +564,9 @@ impl Run {
             Some(shelf) if shelf.spans().iter().any(|it| it.covers(span.until)) => return Ok(()),
             Some(shelf) => shelf,
             None => {
-                let folder = self.folder_for(path).ok_or(io::ErrorKind::PermissionDenied)?;
-                self.beat_in(folder.parent().expect("it lies in a store").into())?;
+                let folder =
+                    self.folder_for(path, self.job).ok_or(io::ErrorKind::PermissionDenied)?;
+                self.beat_for(&folder)?;
                 let flags = it.flags | if self.follows_a_job { SHARED } else { 0 };
                 it.shelf.insert(Shelf::make(folder, self.tools, self.driver, flags)?)
             }

@@ -135,6 +135,15 @@ impl Shelf {
         self.save()
     }
 
+    /// Gives it to the job that has been resumed from its own job's export.
+    pub fn move_to(&mut self, folder: PathBuf) -> io::Result<()> {
+        if folder != self.folder {
+            fs::rename(&self.folder, &folder).and_then(|()| sync_changes([&*folder]))?;
+            self.folder = folder;
+        }
+        Ok(())
+    }
+
     fn is_as_left(&self, path: &str) -> bool {
         let changed_ms = |at: &Path| {
             at.symlink_metadata().ok().map(|it| it.ctime() * 1000 + it.ctime_nsec() / 1_000_000)

@@ -91,6 +91,8 @@ pub(super) enum Conflict {
     Updated,
     /// It was resumed, and reads what the exported script later replaced.
     Exported,
+    /// Its tasks have done so.
+    ExportedInput,
     /// It reads a file that unobserved code changes in each run, and not in the same way.
     Unseen,
 }
@@ -160,6 +162,8 @@ struct OpenTrail {
     kept: usize,
     repeated: BTreeMap<String, Repeated>,
     logs: Repeats,
+    /// The paths that tasks have read.
+    inputs: BTreeSet<String>,
     conflict: Option<(String, Conflict)>,
     has_changed: bool,
     /// Why the latest change may not be made.
@@ -182,6 +186,7 @@ impl Trail {
             kept: 0,
             repeated: BTreeMap::new(),
             logs: Repeats::default(),
+            inputs: BTreeSet::new(),
             conflict: None,
             has_changed: false,
             unmarked: None,
@@ -206,6 +211,21 @@ impl Trail {
         self.with_open(|open, _| open.note_change());
     }
 
+    /// Notes that tasks have read `path`. The job itself compares one that its export names.
+    pub fn on_input(&self, path: &str, is_named: bool) {
+        self.with_open(|OpenTrail { inputs, used, stores, conflict, .. }, now| {
+            if inputs.len() < PATHS_MAX
+                && inputs.insert(path.into())
+                && !is_named
+                && used.get(path).is_none_or(|it| it.count == 0)
+                && stores.is_ahead_of_export(path, || Found::at(path, false), now)
+                && stores.file_for(path).is_none_or(|own_mark| !own_mark.exists())
+            {
+                conflict.get_or_insert((path.into(), Conflict::ExportedInput));
+            }
+        });
+    }
+
     pub fn on_op(&self) {
         self.moment.fetch_add(1, Relaxed);
         self.compare_repeated(false);
@@ -228,7 +248,10 @@ impl Trail {
     /// Notes that this driver may add again what follows the first `len` bytes of a log.
     pub fn expect_repeats(&self, path: &str, len: u64) {
         self.with_open(|open, _| {
-            open.logs.begin(path, len, Found::at(path, true).len, &open.stores)
+            open.logs.begin(path, len, Found::at(path, true).len, &open.stores);
+            if Found::at(path, true).len == len {
+                open.on_unbroken(path);
+            }
         });
     }
 
@@ -249,12 +272,7 @@ impl Trail {
     pub fn drop_repeats(&self, is_shared: impl Fn(&str) -> bool) -> Vec<(String, u64)> {
         let compare = |open: &mut OpenTrail, _| {
             for path in open.logs.compare(is_shared) {
-                let Some(mut used) = open.used.remove(&path) else { continue };
-                used.is_ahead = false;
-                if let Some(mark) = used.mark {
-                    open.save(&path, &mut used, Mark { is_doubled: false, ..mark });
-                }
-                open.used.insert(path, used);
+                open.on_unbroken(&path);
             }
             open.logs.unbroken_lens()
         };
@@ -371,6 +389,10 @@ impl OpenTrail {
                 _ = used.file.as_ref().map(fs::remove_file);
             }
         }
+        if how == TrailUse::Of(FileAccess::Add) && used.count == 0 && used.mark.is_none() {
+            used.mark = self.stores.exported_mark(path).filter(|it| it.is_log);
+            used.is_excused |= used.mark.is_some();
+        }
         if how == TrailUse::Of(FileAccess::Add)
             && let Some(mark) = used.mark.filter(|it| used.count == 0 && now <= it.first_until)
         {
@@ -395,6 +417,16 @@ impl OpenTrail {
         self.used.insert(path.into(), used);
     }
 
+    /// Notes that a log has no lines of later steps, and none twice.
+    fn on_unbroken(&mut self, path: &str) {
+        let Some(mut used) = self.used.remove(path) else { return };
+        used.is_ahead = false;
+        if let Some(mark) = used.mark {
+            self.save(path, &mut used, Mark { is_doubled: false, ..mark });
+        }
+        self.used.insert(path.into(), used);
+    }
+
     /// Compares a use with the earlier drivers' mark, and returns how it uses the contents.
     fn judge(
         &mut self,
@@ -409,7 +441,7 @@ impl OpenTrail {
             TrailUse::Question => FileAccess::Look,
             TrailUse::Touch | TrailUse::Creation => FileAccess::Replace,
             TrailUse::Excused => {
-                (used.is_excused, used.is_ahead, used.misled) = (true, false, None);
+                (used.is_excused, used.is_ahead) = (true, false);
                 self.repeated.remove(path);
                 return Ok(None);
             }
@@ -524,7 +556,9 @@ impl OpenTrail {
                     Mark { first, last: first, is_unseen: true, ..Mark::default() },
                 );
             }
-            None if !is_remade && self.stores.is_ahead_of_export(path, found, now) => {
+            None if !(is_remade || used.is_excused)
+                && self.stores.is_ahead_of_export(path, found, now) =>
+            {
                 return Err(Conflict::Exported);
             }
             _ => {}
@@ -545,12 +579,13 @@ impl OpenTrail {
             self.note_change();
         }
         let is_asked = used.asked.is_some_and(|it| it <= now);
+        let is_rewritten = (FileAccess::Update..=FileAccess::Replace).contains(&access);
+        used.is_read |= is_rewritten && self.inputs.contains(path);
         let is_marked = match access {
             FileAccess::Look | FileAccess::Read => false,
             FileAccess::Update | FileAccess::Add => true,
             _ => used.is_read || is_asked && used.mark.is_none(),
         };
-        let is_rewritten = (FileAccess::Update..=FileAccess::Replace).contains(&access);
         used.is_replaced |= used.is_read && is_rewritten && !path.ends_with('/');
         used.is_left_known &= access <= FileAccess::Read;
         used.is_read = access == FileAccess::Read || used.is_read && access < FileAccess::Replace;

@@ -55,6 +55,12 @@ impl FileWatch {
         }
     }
 
+    /// Notes as updates what unobserved programs have done to the files that the export names.
+    pub(super) fn note_unobserved_changes(&self) {
+        let changed = self.exported.take_unobserved_changes().into_iter();
+        self.uses.lock().extend(changed.map(|it| ((it, FileAccess::Update), Stamp::default())));
+    }
+
     /// Why the use that was noted last may not be made, if no rerun could learn of it.
     pub fn take_unmarked(&self) -> Option<String> {
         self.trail.take_unmarked()

@@ -1,0 +1,11 @@
+# A loop with a watchdog or a heartbeat made no restart points
+
+**Who found it.** An independent tester (a model), on the fixes of drivers.
+
+**How it showed.** The driver warned that a thread had not finished its work, and the rerun began at step 0.
+
+**Cause.** Any timer that the loop had armed counted as unfinished work.
+
+**Fix.** One does not count if its function arms a timer itself, or once a timer with the same function has ended before it was due. Others still do, since they may write a step's output later.
+
+**Test.** The cases `watchdog` and `heartbeat` in `python/tests/test_ordinary_loops.py`.

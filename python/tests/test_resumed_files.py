@@ -1,0 +1,103 @@
+"""A resume finds its files as they were at the export, or is refused."""
+
+from pathlib import Path
+
+import pytest
+from support import Cluster
+from test_driver_files import drive  # noqa: F401
+from test_files_put_back import CASES, LOOP, STATE, both_loops, both_ways, counter  # noqa: F401
+from test_skipped_effects import Drive
+
+FORCED = """
+u = begin()
+for step in job.steps(5, {state}):
+    job.wait()
+    if step == 2:
+        die()
+    if step == {changed}:
+        {change}
+    if step >= {read}:
+        job.launch(lambda u: u.fill(u[0] + np.loadtxt("rate").sum()), write(u))
+print(u.fetch()[0])
+"""
+
+
+@both_ways
+@both_loops
+@pytest.mark.parametrize("case", ["new counter", "closed dataset", "closed rows"])
+def test_what_the_driver_wrote_beyond_the_export_is_not_written_twice(
+    drive: Drive,  # noqa: F811
+    cluster: Cluster,
+    tmp_path: Path,
+    how: str,
+    state: str,
+    case: str,
+) -> None:
+    before, body, answer = CASES[case]
+    body = f"job.wait()\n    {body}\n    if step == 3 and 'cut' in sys.argv: os._exit(9)"
+    script = LOOP.format(before="", state=state, body=body, answer=answer)
+    script = script.replace("    job.launch(lambda u: None, u)\n", "")
+    script = script.replace("u = begin()", f"u = begin()\n{before}")
+    drive(how, script, "cut", code=9)
+    cluster.run("export", tmp_path.name, tmp_path / "export")
+    cluster.run("cancel", tmp_path.name)
+    cluster.run("resume", tmp_path / "export")
+    assert drive(how, script)[0] == "0 1 2 3 4 5"
+
+
+@both_ways
+def test_an_input_that_tasks_first_read_after_the_export_is_compared(
+    drive: Drive,  # noqa: F811
+    cluster: Cluster,
+    tmp_path: Path,
+    how: str,
+) -> None:
+    script = FORCED.format(state=STATE, read=3, changed=4, change='np.savetxt("rate", [100])')
+    (rate := tmp_path / "rate").write_text("1")
+    drive(how, script, "die", code=9)
+    cluster.run("export", tmp_path.name, tmp_path / "export")
+    assert drive(how, script)[0] == "101.0"
+    cluster.run("resume", tmp_path / "export")
+    assert "rate`, which the exported script" in drive(how, script, code=1 + 2 * (how == "run"))[1]
+    for text in "12":
+        rate.write_text(text)
+        cluster.run("resume", tmp_path / "export")
+        assert drive(how, script)[0] == f"10{text}.0"
+
+
+@both_loops
+@pytest.mark.parametrize(("sign", "answer"), [(">", "29.0"), (">>", "32.0")])
+def test_an_unobserved_program_may_change_the_exported_version_of_an_input(
+    drive: Drive,  # noqa: F811
+    cluster: Cluster,
+    tmp_path: Path,
+    state: str,
+    sign: str,
+    answer: str,
+) -> None:
+    script = FORCED.format(state=state, read=0, changed=2, change=f'os.system("echo 9 {sign}rate")')
+    (rate := tmp_path / "rate").write_text("1\n")
+    drive("python", script, "die", code=9)
+    cluster.run("export", tmp_path.name, tmp_path / "export")
+    cluster.run("cancel", tmp_path.name)
+    cluster.run("resume", tmp_path / "export")
+    assert drive("python", script)[0] == answer
+    rate.write_text("1\n9\n")
+    cluster.run("resume", tmp_path / "export")
+    assert "before the export" in drive("python", script, code=1)[1]
+
+
+def test_a_submitted_resume_keeps_the_large_results_that_its_set_up_clears(
+    drive: Drive,  # noqa: F811
+    cluster: Cluster,
+    tmp_path: Path,
+) -> None:
+    before = f"os.chdir({str(tmp_path)!r}); os.environ['NAME'] = {tmp_path.name!r}\n"
+    before += "shutil.rmtree('out', ignore_errors=True); os.mkdir('out')"
+    body = "np.save(f'out/{step}', np.ones(1 << 15))"
+    drive("run", LOOP.format(before=before, state=STATE, body=body, answer=""), "die", code=9)
+    cluster.run("export", tmp_path.name, tmp_path / "export")
+    cluster.run("cancel", tmp_path.name)
+    options = "--name", tmp_path.name, "--resume-from", "export", "--wait"
+    cluster.run("submit", "model.py", *options, cwd=tmp_path)
+    assert sorted(it.stem for it in tmp_path.glob("out/*")) == [*"012345"]
