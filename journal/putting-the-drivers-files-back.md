@@ -28,7 +28,7 @@ Another program's line can be lost only if it is added between the last look at 
 
 ## Resumes
 
-A resumed job takes over the copies of the exported one, if that has not finished and its driver is dead. They reach back only to the newest committed point, so this serves a job that stopped at its export, as at a time limit.
+A resumed job takes over the copies of the exported one, if that has not finished and its driver is dead. Up to 64 MiB or 255 copies from before the newest committed point are kept for that, which serves a job that stopped soon after its export, as at a time limit.
 To serve any export, each would need copies of its own, and the driver does not hear of exports. Other resumes are judged by the lasting marks.
 
 ## The option is not always right
@@ -60,4 +60,4 @@ None of the detection could be deleted. It serves every file that has no copy: l
 ## Cost
 
 A copy and two syncs for each such file after each restart point. Points are spaced so that this and their other waits take about a tenth of the driver's time.
-On disk, each file has its first copy and those since the newest committed point. Before the job opens, copies are held in memory.
+On disk, each file has its first copy and those since the newest committed point, besides those for resumes. Before the job opens, copies are held in memory.

@@ -28,8 +28,8 @@ from stencil._lints import stalls, syntax
 from stencil._mesh.connectivity import Connectivity, On
 from stencil._shipping import files
 from stencil._shipping.trail import Trail
-from stencil.control import Branch, Loop
 from stencil._state.effects import complete_logs
+from stencil.control import Branch, Loop
 from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField, swap
 from stencil.launches import Argument, Kernel, Launcher, padded, write

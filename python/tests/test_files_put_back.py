@@ -3,6 +3,7 @@
 import re
 from pathlib import Path
 
+import numpy as np
 import pytest
 from support import Cluster
 from test_driver_files import drive  # noqa: F401
@@ -146,14 +147,16 @@ def test_a_seed_is_not_drawn_again(drive: Drive, how: str) -> None:  # noqa: F81
     assert drive(how, script)[0] == "5"
 
 
-def test_copies_do_not_pile_up(drive: Drive, cluster: Cluster) -> None:  # noqa: F811
-    script = LOOP.format(state=STATE, **COUNTS | {"body": "count(); job.wait()"})
+def test_copies_do_not_pile_up(drive: Drive, cluster: Cluster, tmp_path: Path) -> None:  # noqa: F811
+    body = "np.save('a', np.load('a.npy') + 1); job.wait()"
+    script = LOOP.format(before="", state=STATE, body=body, answer="np.load('a.npy').max()")
+    np.save(tmp_path / "a", np.zeros(1 << 21))
     stores = Path(cluster.folder, "trails")
     others = {*stores.glob("*.stores/*")}
-    drive("run", script.replace("steps(6", "steps(40"), "stop30", code=9)
+    drive("run", script.replace("steps(6", "steps(14"), "stop12", code=9)
     (store,) = (it.resolve() for it in {*stores.glob("*.stores/*")} - others)
-    assert 2 <= len([*store.glob("*/copy-*")]) <= 4
-    assert drive("run", script.replace("steps(6", "steps(40"))[0] == "40"
+    assert 2 <= len([*store.glob("*/copy-*")]) <= 7
+    assert drive("run", script.replace("steps(6", "steps(14"))[0] == "14.0"
     assert not store.exists()
 
 

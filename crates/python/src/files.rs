@@ -398,7 +398,11 @@ impl Files {
         let shared = self.shared.clone();
         let start = || Observer::start(move |call: &Call| shared.on_call(call));
         let observer = crate::convert::deaf_to_interrupt(start)?;
-        Ok(observer.observe_process() && self.observer.set(observer).is_ok())
+        let is_observed = observer.observe_process() && self.observer.set(observer).is_ok();
+        if is_observed {
+            self.rewind().note_observed();
+        }
+        Ok(is_observed)
     }
 
     /// The variables with which a program is kept from destroying the results that are protected.

@@ -13,6 +13,21 @@ use crate::{Job, Result};
 const REPEATS_MAX: u32 = 8;
 const LAST_WRITTEN_MAX: usize = 32;
 
+impl Files {
+    fn on_use(&mut self, path: &str, access: FileAccess, is_repeated: bool) {
+        let uses = self.known.path(path);
+        self.on_shared(path, uses);
+        if access >= FileAccess::Replace && is_repeated && uses.changed.is_some() {
+            self.rewritten.insert(path.into());
+        }
+        if access == FileAccess::Replace {
+            self.last_written.retain(|it| it != path);
+            self.last_written.push_front(path.into());
+            self.last_written.truncate(LAST_WRITTEN_MAX);
+        }
+    }
+}
+
 impl Job {
     /// Like [`Self::state_uses`], and says that none of them is repeated unless it is stated again.
     pub(in crate::job) fn end_lasting_uses(&mut self) -> Result<()> {
@@ -46,7 +61,7 @@ impl Job {
         let place = self.session().and_then(|it| it.replayed_place()).filter(|_| is_repeating);
         for ((path, access), before) in self.files.watch.take() {
             let uses = self.files.known.path(&path);
-            self.files.on_shared(&path, uses);
+            self.files.on_use(&path, access, place.is_some());
             let is_change = access > FileAccess::Update
                 || access == FileAccess::Update && Stamp::of(&path) != before;
             if is_change {
@@ -55,14 +70,6 @@ impl Job {
             self.check_not_outdated(&path, access)?;
             self.check_as_left(&path, access)?;
             self.check_no_repeats(&path, access)?;
-            if access >= FileAccess::Replace && place.is_some() && uses.changed.is_some() {
-                self.files.rewritten.insert(path.clone());
-            }
-            if access == FileAccess::Replace {
-                self.files.last_written.retain(|it| *it != path);
-                self.files.last_written.push_front(path.clone());
-                self.files.last_written.truncate(LAST_WRITTEN_MAX);
-            }
             let is_stated = is_change && place.is_none() && self.id().is_some();
             let exported = &self.files.watch.exported;
             let is_input = uses.is_read || exported.names(&path);

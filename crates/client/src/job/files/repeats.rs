@@ -172,7 +172,8 @@ mod tests {
 
     #[test]
     fn only_what_the_log_has_already_is_dropped() {
-        let cases: [(&[u8], &[&[u8]], &[u8]); 7] = [
+        type Bytes = &'static [u8];
+        let cases: [(Bytes, &[Bytes], Bytes); 7] = [
             (b"0\n1\n", &[b"0\n", b"1\n2\n"], b"0\n1\n2\n"),
             (b"step\n0\n1", &[b"0\n10\n"], b"step\n0\n10\n"),
             (b"xx", &[b"x", b"x", b"x"], b"xxx"),

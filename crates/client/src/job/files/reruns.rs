@@ -101,7 +101,7 @@ impl Job {
         let Files { known, watch, .. } = &self.files;
         watch.trail.drop_repeats(|path| {
             let uses = known.path(path);
-            uses.is_read || uses.changed.is_some()
+            uses.is_read || uses.changed.is_some() || watch.exported.names(path)
         })
     }
 

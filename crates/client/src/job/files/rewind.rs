@@ -21,18 +21,20 @@ use super::access::FileAccess::{Add, Look, Read as Reads, Remove, Replace, Updat
 use super::held::written_paths;
 use super::marks::place_of_mark;
 use super::shelf::{
-    HELD, Heart, LOOPED, MADE, REMOVING, SHARED, Shelf, Span, UNFIT, WRITING, look,
+    FILE_BYTES_MIN, HELD, Heart, LOOPED, MADE, REMOVING, SHARED, Shelf, Span, UNFIT, WRITING, look,
 };
 use super::{FileAccess, FileTools, FileWatch, TrailUse};
 
 /// No larger file is copied, and all those with copies hold at most four times as much.
 const FILE_BYTES_MAX: u64 = 64 << 20;
 const BYTES_MAX: u64 = 4 * FILE_BYTES_MAX;
-/// Each counts for at least so much, which bounds their number.
-const FILE_BYTES_MIN: u64 = BYTES_MAX / 1024;
-/// Fortran and, unless it is observed, NetCDF seem to update each file that they read. So the
-/// files that are first copied for an update leave this much room for others.
+/// Copies that only a resume could want take at most so much.
+const OLDER_BYTES_MAX: u64 = 64 << 20;
+/// Fortran seems to update each file that it reads. So the files that are first copied for an update
+/// leave this much room for others.
 const RESERVED_BYTES: u64 = FILE_BYTES_MAX;
+/// So does NetCDF if it is not observed. A larger file that the script has not made is then an input.
+const DOUBTFUL_BYTES_MAX: u64 = 1 << 20;
 /// Beyond so many paths, those with no copies are forgotten.
 const PATHS_MAX: usize = 1 << 16;
 
@@ -63,6 +65,7 @@ struct Run {
     is_rerun: bool,
     is_caught_up: bool,
     follows_a_job: bool,
+    is_observed: bool,
     is_off: bool,
     is_in_loop: bool,
     /// The moments of the restart point that this driver is yet to skip to, of the one that it has
@@ -119,6 +122,11 @@ impl Rewind {
         self.is_due.store(is_due, Relaxed);
         stencil_paths::set_paused(was_paused);
         outcome
+    }
+
+    /// Says that the preloaded library shows how each file is opened.
+    pub fn note_observed(&self) {
+        self.with(|state| state.run.is_observed = true);
     }
 
     /// Says that the script is about to continue the job with this incarnation.
@@ -266,6 +274,7 @@ impl State {
         }
         let mut next = Self::new(self.run.tools);
         next.run.follows_a_job = self.run.follows_a_job || self.run.watch.is_some();
+        next.run.is_observed = self.run.is_observed;
         if !self.unsettled.is_empty() {
             next.run.hearts = std::mem::take(&mut self.run.hearts);
             next.run.driver = self.run.driver;
@@ -379,7 +388,10 @@ impl State {
             it.flag(if it.flags & MADE != 0 && it.shelf.is_some() { HELD | LOOPED } else { UNFIT });
             run.keep(&path, it, Span { since: now, until: now, asked: None }, None);
         }
-        paths.values().flat_map(|it| &it.shelf).for_each(|it| it.prune(committed));
+        let shelves = Vec::from_iter(
+            paths.values().flat_map(|it| &it.shelf).filter(|it| it.has(LOOPED) && !it.has(UNFIT)),
+        );
+        shelves.iter().for_each(|it| it.prune(committed, OLDER_BYTES_MAX / shelves.len() as u64));
     }
 }
 
@@ -509,7 +521,10 @@ impl Run {
         if let Some(span) = span.filter(|_| !self.is_rerun || self.is_caught_up) {
             it.tentative.iter().zip(&it.shelf).for_each(|(&span, shelf)| shelf.discard(span));
             it.tentative = is_making.then_some(span);
-            if it.spent == 0 && access == Update && self.spent + RESERVED_BYTES > BYTES_MAX {
+            let is_input =
+                !self.is_observed && it.flags & MADE == 0 && look(path)[0] > DOUBTFUL_BYTES_MAX;
+            let is_full = self.spent + RESERVED_BYTES > BYTES_MAX;
+            if it.spent == 0 && access == Update && (is_input || is_full) {
                 it.flag(UNFIT);
             }
             self.keep(path, it, span, None);

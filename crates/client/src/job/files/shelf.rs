@@ -21,6 +21,8 @@ use stencil_paths::stores::{entries, if_there};
 use super::FileTools;
 use super::marks::{ABSENT, load_words, make_folder, save_words};
 
+/// Each file counts for at least so much, which bounds their number.
+pub(super) const FILE_BYTES_MIN: u64 = 256 << 10;
 const BEAT_TIME: Duration = Duration::from_millis(250);
 /// A file that has changed so long after its driver's last sign of life was changed by another.
 const LATE_MS: i64 = 2000;
@@ -220,10 +222,16 @@ impl Shelf {
         _ = fs::remove_file(self.place(span));
     }
 
-    /// Deletes the copies that no rerun from `point` needs. Its set-up needs the first.
-    pub fn prune(&self, point: u64) {
-        let later = self.spans().into_iter().skip(1);
-        later.filter(|it| it.until < point).for_each(|it| self.discard(it));
+    /// Deletes the copies that no rerun from `point` needs. Its set-up needs the first. The newest
+    /// of the others stay for the resume of a recent export, as far as they fit in `room` bytes.
+    pub fn prune(&self, point: u64, mut room: u64) {
+        for span in self.spans().into_iter().skip(1).rev().filter(|it| it.until < point) {
+            let len = self.place(span).metadata().map_or(0, |it| it.len());
+            room = room.saturating_sub(len.max(FILE_BYTES_MIN));
+            if room == 0 {
+                self.discard(span);
+            }
+        }
     }
 
     /// Sets the file aside, and puts the version of `span` in its place, or else nothing.

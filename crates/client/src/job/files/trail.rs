@@ -490,6 +490,18 @@ impl OpenTrail {
             }
             used.is_made = is_remade || !is_there || mark.is_made;
         }
+        self.judge_contents(path, used, access, found, (mark, now))
+    }
+
+    /// The part of [`Self::judge`] that is the same for each use. `mark` is from before this one.
+    fn judge_contents(
+        &mut self,
+        path: &str,
+        used: &mut Used,
+        access: FileAccess,
+        found: &dyn Fn(bool) -> Found,
+        (mark, now): (Mark, u64),
+    ) -> Result<Option<FileAccess>, Conflict> {
         used.is_ahead &= used.mark.is_none() || mark.is_doubled || now <= mark.until;
         let is_observed = self.unobserved_since_ms.is_none();
         let is_unseen = mark.is_unseen && is_observed && now == 0;
@@ -596,6 +608,7 @@ impl OpenTrail {
         let (is_log, is_update) = (access == FileAccess::Add, access == FileAccess::Update);
         let (last, is_made, is_doubled) = (found(is_log).digest, used.is_made, used.is_ahead);
         if last == ABSENT && !is_log && !is_asked {
+            used.marked = None;
             return;
         }
         let versions = Mark::for_change(used.mark, last, now);
