@@ -109,6 +109,7 @@ def test_nor_does_a_drain_of_the_drivers_machine(
     own_cluster.run("submit", script, "--name", "job", "--", cut, chance.randint(4, 7), cwd=cut)
     wait_for((cut / ".stencil-cut").exists)
     (first,) = own_cluster.folder.glob("m*/drivers/*/work")
-    own_cluster.run("drain", first.parents[2].name)
+    own_cluster.run("drain", machine := first.parents[2].name)
+    os.kill(*own_cluster.pids("node", machine=machine), signal.SIGTERM)
     own_cluster.run("wait", "job")
     assert results(cut) == results(whole)
