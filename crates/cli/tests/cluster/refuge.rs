@@ -106,8 +106,11 @@ fn export_the_first_of_two_steps(is_durable_late: bool) {
     let durable = || site.start("node --data d --machine d --workers 0 --durable");
     let early = (!is_durable_late).then(durable);
     site.await_connected(8 - usize::from(is_durable_late));
-    let spec =
-        JobSpec { record_page_bytes: 1024, checkpoint_every_ms: Some(3_600_000), ..job_spec("sea") };
+    let spec = JobSpec {
+        record_page_bytes: 1024,
+        checkpoint_every_ms: Some(3_600_000),
+        ..job_spec("sea")
+    };
     let mut job = Cluster::connect(&cluster).unwrap().open(spec).unwrap();
     job.grid(Grid::new(&[1])).unwrap();
     let field = job.field("u", Layout::List(Dtype::U8)).unwrap();
@@ -132,6 +135,8 @@ fn export_the_first_of_two_steps(is_durable_late: bool) {
     lab.ask("drain d");
     drop((early, late));
     step(2);
+    // A driver could supply the page again.
+    job.detach();
     drop(nodes);
     let _durable = durable();
     site.await_connected(2);

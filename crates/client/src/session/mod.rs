@@ -298,6 +298,10 @@ impl Session {
         if self.replay.is_some() {
             return self.answer = self.replaying(|replay, _| replay.fetch(&selection));
         }
+        // A driver that was interrupted asks again, and its rerun will ask only once.
+        if self.answer.is_some() && self.unrecorded.as_ref().is_some_and(|it| it.0 == selection) {
+            return;
+        }
         self.record_fetch();
         self.answer = None;
         self.fetcher = Some(Fetcher::new(Fetch { after: self.stream.issued(), selection }));
@@ -390,6 +394,11 @@ impl Session {
     /// How many statements are logged and not committed, so how much work the cluster has in hand.
     pub fn backlog(&self) -> u64 {
         self.stream.backlog()
+    }
+
+    /// How many statements are both logged and committed.
+    pub(crate) fn settled(&self) -> StatementId {
+        StatementId(self.stream.accepted().0 - self.stream.backlog())
     }
 
     /// What had happened when this driver first opened the job.
