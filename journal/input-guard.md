@@ -1,5 +1,7 @@
 # Guarding a native kernel's inputs with a read-only view
 
+Hashes are [no longer samples](bugs/stray-write-to-an-input.md). The view remains, beside them.
+
 ## The problem
 
 [Every task's inputs were hashed twice](bugs/new-late-write.md), so that a write to one fails the job. A memory-bound kernel reads each input once, so this doubled its time:

@@ -1,6 +1,6 @@
 """A native kernel cannot change its inputs or overrun its outputs unnoticed.
 
-Most of these kernels act late, in a task whose inputs a worker does not hash.
+Most of these kernels act late, so that a check of only the first tasks would miss them.
 """
 
 import resource

@@ -15,7 +15,7 @@ use stencil_model::{
 };
 
 use super::guard::Loan;
-use super::{canaries, stops};
+use super::{canaries, reads, stops};
 use crate::signature::AXES_MAX;
 use crate::signature::{Argument, Signature, readers};
 use crate::view::View;
@@ -137,13 +137,11 @@ pub fn call(entry: Entry, signature: &Signature, task: &mut Task<'_>) -> Result<
         label: None,
         is_trial: IS_TRIAL.get(),
     };
-    // SAFETY: it is this thread's own variable.
-    unsafe { *libc::__errno_location() = 0 };
     // SAFETY: the library was built for this version of the interface. The rest is up to its author.
     // On Linux, `catch_unwind` keeps no state that a jump over it would lose.
-    let outcome = unsafe { stops::catch(|| catch_unwind(AssertUnwindSafe(|| entry(&mut call)))) };
-    // Linux does not signal a system call's store to the view, but refuses it.
-    if std::io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT) {
+    let run = || unsafe { stops::catch(|| catch_unwind(AssertUnwindSafe(|| entry(&mut call)))) };
+    let (outcome, gave_bad_address) = reads::watching(run);
+    if gave_bad_address {
         return Err("it gave a system call a bad address, such as that of an input, which is \
                     read-only; to read a file into a field, launch it with write(field)"
             .into());

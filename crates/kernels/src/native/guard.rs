@@ -1,15 +1,15 @@
 //! Fails a task that changes one of its inputs (`journal/input-guard.md`).
 //!
-//! An input is either hashed before and after the task, or lent through the arena's read-only view,
-//! which costs nothing. A store to the view faults before it lands. The handler then hashes the
-//! inputs of every running task, which are still intact, opens the view, and lets the store proceed.
-//! So a kernel that only stores back what was there passes, as Fortran's copy-out must.
+//! Every input is hashed before and after its task, which finds a write through any pointer. A worker
+//! also lends inputs through the arena's read-only view, so that a pointer to one cannot change a
+//! field that no running task reads: that is a crash. A store to a running task's input opens the
+//! view and proceeds. So a kernel that only stores back what was there passes, as Fortran's copy-out must.
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use crossbeam_utils::CachePadded;
@@ -17,13 +17,12 @@ use stencil_model::{KernelError, Task};
 use thread_local::ThreadLocal;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Role;
 use crate::arena::{self, Arena};
 
 /// A smaller halo is hashed, which costs less than moving it to the arena might.
 const SHARED_HALO_BYTES_MIN: usize = 512;
-/// In a long job, one task in this many is hashed. It is prime, so that all partitions get a turn.
-const SAMPLE_INTERVAL: u64 = 1021;
+/// In a long job, one task in this many asks whether the signal's handler is still in place.
+const REVIEW_INTERVAL: u64 = 1021;
 /// Each of a kernel's threads may fault on an input, and again whenever another task closes the view.
 /// Faults beyond this many are no stores, but a jump into the data.
 const FAULTS_MAX: u32 = 100_000;
@@ -33,9 +32,6 @@ const FAULTS_MAX: u32 = 100_000;
 static RUNNING: ThreadLocal<CachePadded<Mutex<Vec<Input>>>> = ThreadLocal::new();
 /// Held to open or close the view.
 static VIEW: Mutex<()> = Mutex::new(());
-/// Set before the view is opened, and cleared after it is closed. A task reads it under its own lock,
-/// so either it sees this and hashes its inputs, or the handler finds it and does.
-static IS_OPEN: AtomicBool = AtomicBool::new(false);
 /// What handled the signal before.
 static EARLIER: OnceLock<libc::sigaction> = OnceLock::new();
 
@@ -81,8 +77,8 @@ struct Input {
     /// Its place among the task's reads, and then its channels.
     number: usize,
     addresses: Range<usize>,
-    /// The hash of what it held when the task began, if that has been needed.
-    before: Option<u64>,
+    /// The hash of what it held when the task began.
+    before: u64,
     faults: u32,
 }
 
@@ -96,20 +92,19 @@ impl Input {
 
 /// What one kernel's tasks have shown.
 pub struct Guard {
-    /// The inputs that are hashed in every task, as in a [`Loan`].
-    hashed: AtomicU64,
+    /// The inputs that are not lent through the view, as in a [`Loan`].
+    writable: AtomicU64,
     /// How many tasks each thread has begun.
     tasks: ThreadLocal<CachePadded<Cell<u64>>>,
 }
 
 impl Guard {
-    /// Only a worker uses the view. The other roles hash every input of every task.
-    pub fn new(role: Role) -> Self {
-        let has_view = role == Role::Worker && arena::own().is_ok();
+    pub fn new(wants_view: bool) -> Self {
+        let has_view = wants_view && arena::own().is_ok();
         if has_view {
             EARLIER.get_or_init(|| replace_handler(Some(on_fault)));
         }
-        Self { hashed: if has_view { 0 } else { u64::MAX }.into(), tasks: ThreadLocal::new() }
+        Self { writable: if has_view { 0 } else { u64::MAX }.into(), tasks: ThreadLocal::new() }
     }
 
     pub fn run(
@@ -136,19 +131,18 @@ impl Guard {
     }
 
     fn lend(&self, task: &mut Task<'_>, list: &Mutex<Vec<Input>>) {
-        let is_sampled = self.count_task();
         // A library may have installed a handler of its own, which would take a store for a crash.
-        if is_sampled && replace_handler(None).sa_sigaction != on_fault as *const () as usize {
-            self.hashed.store(u64::MAX, Relaxed);
+        if self.count_task() && replace_handler(None).sa_sigaction != on_fault as *const () as usize
+        {
+            self.writable.store(u64::MAX, Relaxed);
         }
-        let loan = Loan(!self.hashed.load(Relaxed));
+        let loan = Loan(!self.writable.load(Relaxed));
         LOAN.set(loan);
         task.writes.iter_mut().for_each(arena::adopt);
         let mut inputs = lock(list);
-        let hashes_all = is_sampled || IS_OPEN.load(Relaxed);
         let mut add = |number, bytes: &[u8]| {
             let start = bytes.as_ptr().expose_provenance();
-            let before = (hashes_all || !loan.covers(number, bytes)).then(|| xxh3_64(bytes));
+            let before = xxh3_64(bytes);
             let addresses = start..start + bytes.len();
             inputs.push(Input { number, addresses, before, faults: 0 });
         };
@@ -172,12 +166,11 @@ impl Guard {
         }
     }
 
-    /// Returns whether the task is a sample: a thread's first four, its 16th, 64th and 256th, and
-    /// then one at every interval. Only hashes find a write through a pointer from an earlier task.
+    /// Returns whether the handler is due for a review, which takes a system call.
     fn count_task(&self) -> bool {
         let tasks = self.tasks.get_or_default();
         tasks.set(tasks.get() + 1);
-        matches!(tasks.get(), 1..=4 | 16 | 64 | 256) || tasks.get().is_multiple_of(SAMPLE_INTERVAL)
+        matches!(tasks.get(), 1..=4 | 16 | 64 | 256) || tasks.get().is_multiple_of(REVIEW_INTERVAL)
     }
 
     /// Empties the list, and returns the number of an input that has changed.
@@ -185,17 +178,15 @@ impl Guard {
         let (mut changed, mut faulted) = (None, 0);
         for input in lock(list).drain(..) {
             faulted |= if input.faults > 0 { bit(input.number) } else { 0 };
-            if input.before.is_some_and(|before| before != input.hash()) {
+            if input.before != input.hash() {
                 changed = changed.or(Some(input.number));
             }
         }
         if faulted != 0 {
-            // It would fault in every task, which costs far more than hashing.
-            self.hashed.fetch_or(faulted, Relaxed);
+            // It would fault in every task, which is slow.
+            self.writable.fetch_or(faulted, Relaxed);
             let _view = lock(&VIEW);
-            if arena::existing().is_some_and(Arena::close_view) {
-                IS_OPEN.store(false, Relaxed);
-            }
+            arena::existing().map(Arena::close_view);
         }
         changed
     }
@@ -256,17 +247,13 @@ fn allow_store(address: usize) -> bool {
     let address = address.wrapping_sub(Arena::VIEW_DISTANCE);
     let Some(arena) = arena::existing().filter(|it| it.has_address(address)) else { return false };
     let (_view, mut hit) = (lock(&VIEW), None);
-    let was_open = IS_OPEN.swap(true, Relaxed);
     for list in &RUNNING {
         for input in lock(list).iter_mut() {
-            // Other tasks' inputs may lie in the pages that are opened.
-            input.before = input.before.or_else(|| Some(input.hash()));
             if input.addresses.contains(&address) {
                 input.faults += 1;
                 hit = (input.faults <= FAULTS_MAX).then(|| input.addresses.clone());
             }
         }
     }
-    IS_OPEN.store(was_open || hit.is_some(), Relaxed);
     hit.is_some_and(|addresses| arena.open_view(addresses))
 }

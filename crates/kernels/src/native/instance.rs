@@ -26,10 +26,10 @@ use super::calls::{self, Entry, INTERFACE_VERSION};
 use super::context::Environment;
 use super::elf::Elf;
 use super::openmp::{self, Threads};
-use super::printing;
 use super::redirect::{self, OwnVariables, SetupGenerators};
 use super::statics::{self, Statics};
 use super::stops;
+use super::{printing, reads};
 use crate::Signature;
 use crate::files::{self, Occasion};
 use crate::float_modes::StartingModes;
@@ -81,6 +81,11 @@ impl Image {
                 || ["setenv", "putenv"].contains(&&**name)
         };
         self.imports.iter().any(is_hidden) || !self.compared.is_empty() || self.has_thread_locals()
+    }
+
+    /// Whether it uses libraries that all instances share, besides those of its languages.
+    pub fn links_to_installed(&self) -> bool {
+        !self.compared.is_empty()
     }
 
     /// Whether its own files may open others.
@@ -151,6 +156,7 @@ impl Image {
             let address_of = |name: &str| {
                 redirect::address_of(name)
                     .or_else(|| openmp::address_of(name, self.numbers_threads()))
+                    .or_else(|| reads::address_of(name))
                     .or_else(|| of_voice(name))
             };
             let relinked = elf.relinked(&own_path, path_of, address_of);

@@ -150,6 +150,11 @@ impl Library {
         if is_checked { Ok(()) } else { self.trials.check(&self.image, kernel, task) }
     }
 
+    /// Whether it uses libraries that are not shipped with it.
+    pub fn links_to_installed(&self) -> bool {
+        self.image.links_to_installed()
+    }
+
     /// The variables that have changed in the instances that are not running a task.
     pub fn changed_variables(&self) -> Vec<String> {
         self.release_kept();

@@ -17,6 +17,7 @@ mod level;
 mod library;
 mod openmp;
 mod printing;
+mod reads;
 mod redirect;
 mod setup;
 mod statics;
@@ -106,7 +107,9 @@ impl Libraries {
         loaded.insert(hash, library.clone());
         let callable = library.find(&spec.name, config, environment)?;
         let name = spec.name.clone();
-        Ok(NativeKernel { name, library, callable, guard: Guard::new(role), role })
+        // The system calls of an installed library would be refused by the view, and not be noticed.
+        let guard = Guard::new(role == Role::Worker && !library.links_to_installed());
+        Ok(NativeKernel { name, library, callable, guard, role })
     }
 }
 
