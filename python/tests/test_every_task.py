@@ -2,12 +2,14 @@
 
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 from support import Cluster
 
 import stencil
 
+Venue = dict[str, Any]
 LATE = 37
 INPUTS = f"""
 #include <stdio.h>
@@ -61,3 +63,71 @@ def test_a_change_to_an_input(
         for _ in job.steps(LATE + 3):
             job.launch(kernels.step, stencil.write(u))
             job.launch(kernels.look, u)
+
+
+STATE = f"""
+#include <math.h>
+#include <stdlib.h>
+#include <vector>
+#include "stencil.h"
+static double count, wide[100000], *cell;
+static thread_local double own;
+static std::vector<double> items(50000);
+extern "C" int leave(stencil_task *task) {{
+  double *u = (double *)stencil_write(task, 0, STENCIL_F64, 1).data;
+  long step = task->iteration;
+  LEAVE;
+  return STENCIL_OK;
+}}
+extern "C" int use(stencil_task *task) {{
+  double *u = (double *)stencil_write(task, 0, STENCIL_F64, 1).data;
+  if (task->iteration == {LATE}) *u += count + wide[70000] + own + items[30000] + !!cell;
+  return STENCIL_OK;
+}}
+"""
+
+
+def run_with_state(venue: Venue, folder: Path, leave: str) -> float:
+    (folder / "k.cpp").write_text(STATE.replace("LEAVE", leave))
+    kernels = stencil.build(folder / "k.cpp", flags=["-w"])
+    with stencil.Job(**venue) as job:
+        u = job.grid((1,), tiles=(1,)).field("u")
+        for _ in job.steps(LATE + 3):
+            job.launch(kernels.leave, stencil.write(u))
+            job.launch(kernels.use, stencil.write(u))
+        return float(u.fetch()[0])
+
+
+@pytest.fixture(params=["reference", "worker"])
+def serial(request: pytest.FixtureRequest, one_core: Path) -> Venue:
+    return {"reference": True} if request.param == "reference" else {"cluster": one_core}
+
+
+@pytest.mark.parametrize(
+    "leave",
+    [
+        "count++",
+        "own++",
+        "wide[70000] = step == 37",
+        "if (step == 35) items[30000] = 1",
+        "if (step == 35) cell = new double",
+        "static double *first = new double(step); if (step == 37) *u += *first",
+    ],
+)
+def test_state_that_matters_in_one_step(serial: Venue, tmp_path: Path, leave: str) -> None:
+    with pytest.raises(stencil.JobFailed, match=f"iteration {LATE}.*earlier tasks"):
+        run_with_state(serial, tmp_path, leave)
+
+
+@pytest.mark.parametrize(
+    "leave",
+    [
+        "static std::vector<double> work(9000); work[step] = 1; *u += work[step]",
+        "static std::vector<double> work; work = std::vector(999 * step + 1, 1.); *u += work[0]",
+        "static double *work; if (!work) work = (double *)malloc(1 << 20); *u += *work = 1",
+        "static double sum; while (sum < 3e5) sum += fabs(sin(sum)) + 0.1; *u += sum > 0",
+    ],
+    ids=["destructor", "replaced", "allocated", "slow first call"],
+)
+def test_scratch_and_constants_pass(serial: Venue, tmp_path: Path, leave: str) -> None:
+    assert run_with_state(serial, tmp_path, leave) == LATE + 3

@@ -15,6 +15,7 @@ pub mod python;
 mod signature;
 mod time_zone;
 mod view;
+pub mod written_pages;
 
 use std::sync::Arc;
 

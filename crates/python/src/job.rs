@@ -13,7 +13,7 @@ use stencil_client::protocol::client::Claim;
 use stencil_client::protocol::environment::NOTE;
 use stencil_client::{self as client, KernelRef, Monitor, bar};
 use stencil_kernels::debug::DebugLoader;
-use stencil_kernels::{KeptFiles, Loader};
+use stencil_kernels::{DriverContext, KeptFiles, Loader};
 use stencil_model::{
     Axis, CHECKSUM_KERNEL, CodeHash, Debugging, Edit, Fold, Grid, Indices, Iteration, KernelLoader,
     KernelSource, KernelSpec, Land, Layout, Orientation, PartitionId, Reduce, Registry, Tiled,
@@ -440,8 +440,14 @@ impl Job {
     /// Gives `launch` its kernel, which is shipped and declared unless it has been.
     fn declare(&self, launch: &mut Launch, name: String, code: &[u8]) -> PyResult<()> {
         let hash = self.call(|job| job.ship(Bytes::copy_from_slice(code)))?;
-        let (source, config) = match launch.native_config.clone() {
-            Some(config) => (KernelSource::Native(hash), config.into()),
+        let (source, config) = match &launch.native_config {
+            Some(config) => {
+                self.call(|job| match DriverContext::first_for(hash, job.structure().schema()) {
+                    Some(_) => Ok(()),
+                    None => job.ship(config.context.as_first_for(hash, NOTE)).map(drop),
+                })?;
+                (KernelSource::Native(hash), config.encode().into())
+            }
             None => (KernelSource::Python(hash), launch.signature.encode().into()),
         };
         launch.set_kernel(self.call(|job| job.kernel(KernelSpec { name, source, config }))?);

@@ -16,7 +16,7 @@ use crate::convert::{self, BadInput, Field, Subset, Topology};
 pub struct Launch {
     pub signature: Signature,
     /// The config of a native kernel, if it has one.
-    pub native_config: Option<Vec<u8>>,
+    pub native_config: Option<NativeConfig>,
     /// All but its parameters.
     inner: client::Launch,
     /// The fields that give noise its shape. Their tiles must line up with the others.
@@ -126,7 +126,7 @@ impl Launch {
         let mut setups = Vec::from_iter(setups.into_iter().map(|setup| setup.0));
         setups.iter_mut().for_each(|call| _ = call.context.take_if(|own| *own == context));
         let config = NativeConfig { signature: self.signature.clone(), context, setups, is_setup };
-        self.native_config = Some(config.encode());
+        self.native_config = Some(config);
     }
 }
 

@@ -17,7 +17,6 @@ mod memory;
 mod partition;
 mod platform;
 mod process;
-mod written_pages;
 mod zarr;
 
 use pyo3::prelude::*;

@@ -10,7 +10,7 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
-use crate::written_pages::TrackedPages;
+use stencil_kernels::written_pages::TrackedPages;
 
 /// Comparing fewer bytes than this is quicker than asking the system which pages were written.
 const TRACKED_BYTES_MIN: usize = 128 << 10;

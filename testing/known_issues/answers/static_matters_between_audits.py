@@ -1,6 +1,6 @@
 """A C kernel counts its calls in a static, and uses the count in one step.
 
-With --control it never uses it.
+It links to an installed library, and so has no twin. With --control it never uses the count.
 """
 
 from _compare import silently_wrong
@@ -19,7 +19,7 @@ int step(stencil_task *task) {
 MODEL = """
 import stencil
 
-kernels = stencil.build("kernels.c")
+kernels = stencil.build("kernels.c", flags=["-Wl,--no-as-needed", "-l:libresolv.so.2"])
 with stencil.Job(workers=3, balance=False) as job:
     u = job.grid((2, 6), tiles=(1, 3)).field("u")
     for _ in job.steps(60):

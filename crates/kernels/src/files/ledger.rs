@@ -391,6 +391,14 @@ impl Ledger {
         self.entries.values().any(|it| it.effect >= Effect::Appended)
     }
 
+    pub fn unchanged_paths(&self) -> Vec<PathBuf> {
+        self.entries
+            .iter()
+            .filter(|it| it.1.effect == Effect::None)
+            .map(|it| it.0.clone())
+            .collect()
+    }
+
     pub fn has_used(&self, path: &Path) -> bool {
         self.entries.contains_key(path)
     }

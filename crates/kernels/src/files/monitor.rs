@@ -388,6 +388,14 @@ impl Monitor {
         self.private_logs = are_private.then(Overlay::default);
     }
 
+    pub fn has_changes(&mut self) -> bool {
+        self.ledgers().any(|it| it.has_changes())
+    }
+
+    pub fn unchanged_paths(&self) -> Vec<PathBuf> {
+        self.ledger.unchanged_paths()
+    }
+
     pub fn has_logs(&self) -> bool {
         self.context.has_logs()
     }

@@ -1,5 +1,6 @@
 //! Private copies of files, for code that runs again and must not change the real ones.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -7,6 +8,10 @@ use std::{fs, io};
 
 use stencil_paths::{Access, Answer, HASHED_BYTES_MAX};
 use tempfile::TempDir;
+
+/// Private copies are put on a disk with this much room, beyond the size of the first, if any has it.
+const ROOM_BYTES: u64 = 256 << 20;
+const ROOM_FILES: u64 = 1024;
 
 /// A temporary folder that stands for some paths, and for all that lies under them.
 #[derive(Default)]
@@ -30,8 +35,7 @@ impl Overlay {
     /// Makes `path` private, with nothing there yet.
     pub fn cover(&mut self, path: &Path) -> io::Result<PathBuf> {
         if self.root.is_none() {
-            let parent = std::env::temp_dir().canonicalize()?;
-            self.root = Some(private_folder(&parent)?);
+            self.root = Some(folder_with_room(path)?);
         }
         self.covered.insert(path.into());
         let private = self.private(path).ok_or(io::ErrorKind::InvalidInput)?;
@@ -62,6 +66,26 @@ impl Overlay {
         }
         Ok(self.private(path).map_or(Answer::Proceed, Answer::Redirect))
     }
+}
+
+/// A private folder for copies of `path` and others: under `TMPDIR`, in memory, or else beside it.
+fn folder_with_room(path: &Path) -> io::Result<TempDir> {
+    let wanted = ROOM_BYTES + path.metadata().map_or(0, |it| it.len());
+    let room = |folder: &Path| {
+        let disk = rustix::fs::statvfs(folder).ok();
+        // Some file systems do not count their files.
+        let disk = disk.filter(|it| it.f_files == 0 || it.f_favail >= ROOM_FILES);
+        disk.map_or(0, |it| wanted.min(it.f_bavail.saturating_mul(it.f_frsize)))
+    };
+    let temporary = std::env::temp_dir();
+    let mut parents = vec![&*temporary];
+    if room(&temporary) < wanted {
+        parents.push(Path::new("/dev/shm"));
+        parents.extend(path.ancestors().skip(1).find(|it| it.is_dir()));
+        parents.sort_by_cached_key(|it| Reverse(room(it)));
+    }
+    let make = |parent: &Path| private_folder(&parent.canonicalize()?);
+    parents.iter().find_map(|it| make(it).ok()).map_or_else(|| make(&temporary), Ok)
 }
 
 /// A temporary folder in `parent` that no other account can enter. Its name makes it exempt.

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -132,6 +132,16 @@ pub(super) fn with_logs<T>(is_muted: bool, action: impl FnOnce() -> T) -> T {
 /// Whether the job of this thread's task has opened a log, in any thread or host of this process.
 pub fn has_logs() -> bool {
     with_monitor(|monitor| monitor.has_logs())
+}
+
+/// Whether this thread's task, or the set-up call that it is making, has changed a file.
+pub fn has_changes() -> bool {
+    with_monitor(Monitor::has_changes)
+}
+
+/// The paths that this thread's task has used so far, and has not changed.
+pub fn unchanged_paths() -> Vec<PathBuf> {
+    with_monitor(|monitor| monitor.unchanged_paths())
 }
 
 /// Makes the set-up call with this `key`. `action` returns whether plain code would make it once

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stencil_model::{KernelError, secrets};
+use stencil_model::{CodeHash, KernelError, Schema, secrets};
 
 use crate::{Role, WORKER, files};
 
@@ -28,6 +28,19 @@ pub struct DriverContext {
 }
 
 impl DriverContext {
+    /// That of the job's first launch from this `library`. Every copy of it is loaded in that.
+    pub fn first_for(library: CodeHash, schema: &Schema) -> Option<Self> {
+        let tag = tag_for(library);
+        let piece = schema.code.values().find_map(|it| it.strip_suffix(&tag[..]))?;
+        postcard::from_bytes(piece.splitn(2, |&byte| byte == 0).nth(1)?).ok()
+    }
+
+    /// The piece of code that makes it so. It begins with the text `heading`.
+    pub fn as_first_for(&self, library: CodeHash, heading: &[u8]) -> Vec<u8> {
+        let encoded = postcard::to_stdvec(self).expect("a context always encodes");
+        [heading, &[0], &encoded, &tag_for(library)].concat()
+    }
+
     /// Replaces the digest of each secret by this process's own value, if that is the driver's.
     pub(super) fn reveal_secrets(&mut self) -> Result<(), KernelError> {
         for (name, value) in &mut self.variables {
@@ -39,6 +52,10 @@ impl DriverContext {
         }
         Ok(())
     }
+}
+
+fn tag_for(library: CodeHash) -> Vec<u8> {
+    [&b"\0at its first launch from\0"[..], &library.0].concat()
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]

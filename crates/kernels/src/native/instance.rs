@@ -25,9 +25,10 @@ use super::bundle::{self, Bundle};
 use super::calls::{self, Entry, INTERFACE_VERSION};
 use super::context::Environment;
 use super::elf::Elf;
+use super::memory::{Reached, Snapshot};
 use super::openmp::{self, Threads};
 use super::redirect::{self, OwnVariables, SetupGenerators};
-use super::statics::{self, Statics};
+use super::statics::{self, Statics, is_on_heap};
 use super::stops;
 use super::{printing, reads};
 use crate::Signature;
@@ -38,6 +39,30 @@ use crate::platform::Platform;
 /// Fortran's run-time library holds the open units and the random generator. Each instance gets a
 /// copy of the machine's own, so that two cores can both read a namelist from unit 10.
 const FORTRAN_RUNTIME: &str = "libgfortran";
+
+/// A library that calls one of these may hold what its memory does not show, or act outside it.
+const UNRESTORABLE: [&str; 16] = [
+    "close",
+    "open",
+    "open64",
+    "__open_2",
+    "mmap",
+    "mmap64",
+    "pthread_key_create",
+    "__cxa_thread_atexit",
+    "fork",
+    "system",
+    "popen",
+    "posix_spawn",
+    "posix_spawnp",
+    "syscall",
+    "syslog",
+    "dprintf",
+];
+
+fn is_random(function: &str) -> bool {
+    function.starts_with("_gfortran_") && function.contains("rand")
+}
 
 /// The files from which instances are made.
 pub struct Image {
@@ -51,10 +76,16 @@ pub struct Image {
     uses_loaded_files: bool,
     /// The hash of the file with the kernels.
     hash: u64,
+    /// What constructors and `stencil_init` see, whichever launch needs the copy.
+    environment: Environment,
 }
 
 impl Image {
-    pub fn new(bundle: &Bundle, uses_loaded_files: bool) -> Result<Self, KernelError> {
+    pub fn new(
+        bundle: &Bundle,
+        environment: Environment,
+        uses_loaded_files: bool,
+    ) -> Result<Self, KernelError> {
         print_by_line();
         let mut files = bundle.parse()?;
         let imports = bundle::imports(&files);
@@ -69,18 +100,47 @@ impl Image {
         });
         files.extend(runtime);
         let hash = files.first().map_or(0, |(_, elf)| xxh3_64(&elf.bytes));
-        Ok(Self { files, imports, compared: bundle.compared.clone(), uses_loaded_files, hash })
+        Ok(Self {
+            files,
+            imports,
+            compared: bundle.compared.clone(),
+            uses_loaded_files,
+            hash,
+            environment,
+        })
     }
 
     /// Whether its kernels can keep state that is not in static variables, where it would be seen.
     pub fn has_hidden_state(&self) -> bool {
-        let is_random = |name: &String| name.starts_with("_gfortran_") && name.contains("rand");
         let is_hidden = |name: &String| {
             is_random(name)
                 || bundle::is_about_files(name)
                 || ["setenv", "putenv"].contains(&&**name)
         };
         self.imports.iter().any(is_hidden) || !self.compared.is_empty() || self.has_thread_locals()
+    }
+
+    /// Whether a call can advance a file or a generator that Fortran or the system keeps for it.
+    pub fn has_hidden_positions(&self) -> bool {
+        let moves = ["_gfortran_st_read", "_gfortran_st_backspace", "read", "lseek", "lseek64"];
+        self.user_imports().any(|name| is_random(name) || moves.contains(&name))
+    }
+
+    /// Whether putting an instance's [memory](super::memory) back is safe, and undoes a task.
+    pub fn can_be_restored(&self) -> bool {
+        let is_beyond_memory = |name: &str| {
+            UNRESTORABLE.contains(&name)
+                || ["_gfortran_execute", "_gfortran_system_sub"]
+                    .iter()
+                    .any(|it| name.starts_with(it))
+        };
+        self.keeps_its_blocks()
+            && !self.starts_threads()
+            && !self.user_imports().any(is_beyond_memory)
+    }
+
+    fn user_imports(&self) -> impl Iterator<Item = &str> {
+        self.user_files().flat_map(|(_, elf)| &elf.imports).map(String::as_str)
     }
 
     /// Whether it uses libraries that all instances share, besides those of its languages.
@@ -123,8 +183,11 @@ impl Image {
 
     /// Whether what an instance allocates can be known only to its own files, and so goes with them.
     fn keeps_its_blocks(&self) -> bool {
-        self.compared.is_empty()
-            && !self.uses_loaded_files
+        self.compared.is_empty() && self.can_track_blocks()
+    }
+
+    fn can_track_blocks(&self) -> bool {
+        !self.uses_loaded_files
             // The C++ library frees some of what such an operator allocates.
             && !self.files.iter().any(|(_, elf)| elf.defines_new)
             && !self.imports.iter().any(|name| allocations::may_take_blocks(name))
@@ -139,7 +202,8 @@ impl Image {
                 (files[index], is_copied[index]) = (original, false);
             }
         }
-        let is_tracked = self.keeps_its_blocks();
+        let is_tracked = self.can_track_blocks();
+        let with_new = !self.imports.iter().any(|name| allocations::may_delete(name));
         let names = self.files.iter().map(|(name, _)| &**name);
         let paths: BTreeMap<&str, String> = names.zip(files.iter().map(path)).collect();
         for (((_, elf), mut file), _) in
@@ -149,14 +213,13 @@ impl Image {
             let path_of = |name: &str| paths.get(name).map(String::as_str);
             let of_voice = |name: &str| match voice {
                 Voice::Heard => printing::address_of::<false>(name),
-                Voice::Quiet => printing::address_of::<true>(name),
-                Voice::Muted => printing::address_of::<true>(name)
-                    .or_else(|| allocations::address_of(name).filter(|_| is_tracked)),
+                Voice::Quiet | Voice::Muted => printing::address_of::<true>(name),
             };
             let address_of = |name: &str| {
                 redirect::address_of(name)
                     .or_else(|| openmp::address_of(name, self.numbers_threads()))
                     .or_else(|| reads::address_of(name))
+                    .or_else(|| allocations::address_of(name, with_new).filter(|_| is_tracked))
                     .or_else(|| of_voice(name))
             };
             let relinked = elf.relinked(&own_path, path_of, address_of);
@@ -213,16 +276,22 @@ impl ProcessState {
     }
 
     /// Also returns whether `action` drew from a generator that it had not seeded.
-    fn run<T>(&mut self, environment: Environment, action: impl FnOnce() -> T) -> (T, bool) {
+    fn run<T>(
+        &mut self,
+        environment: Environment,
+        is_set_up: bool,
+        action: impl FnOnce() -> T,
+    ) -> (T, bool) {
         let action = || files::thread::run_native(self.owner, self.voice == Voice::Muted, action);
-        let action = || self.allocations.during(action);
+        // Noting each block would slow the job's own tasks.
+        let action = || self.allocations.during(is_set_up || self.voice == Voice::Muted, action);
         self.modes.isolated(|| redirect::with(environment, &mut self.variables, action))
     }
 
     /// Runs code that every instance runs once, and in the same order.
     fn prepare<T>(&mut self, environment: Environment, action: impl FnOnce() -> T) -> T {
         let mut generators = std::mem::take(&mut self.generators);
-        let (result, _) = self.run(environment, || generators.during(action));
+        let (result, _) = self.run(environment, true, || generators.during(action));
         self.generators = generators;
         result
     }
@@ -254,6 +323,9 @@ pub struct Instance {
     /// library has thread-local variables, or the dynamic linker would not unload the previous
     /// copy.
     leaks_unseen: bool,
+    /// Whether the pages of its blocks go back to the system when it is unloaded.
+    discards_blocks: bool,
+    pub has_hidden_positions: bool,
     threads: Threads,
     /// The dynamic linker's number for each file with thread-local variables, and their size.
     thread_locals: Vec<(usize, usize)>,
@@ -263,32 +335,23 @@ pub struct Instance {
 
 impl Instance {
     /// Loads a copy, and runs its constructors and its `stencil_init`.
-    pub fn load(
-        image: &Image,
-        environment: Environment,
-        voice: Voice,
-    ) -> Result<Self, KernelError> {
+    pub fn load(image: &Image, voice: Voice) -> Result<Self, KernelError> {
         let files = image.write_files(voice).map_err(|error| cannot_load(&*error))?;
-        Self::open(image, files, environment, voice)
+        Self::open(image, files, voice)
     }
 
     /// Unloads it and loads it again, which resets all of its variables.
-    pub fn reload(mut self, image: &Image, environment: Environment) -> Result<Self, KernelError> {
+    pub fn reload(mut self, image: &Image) -> Result<Self, KernelError> {
         if let Some(files) = self.unload() {
-            return Self::open(image, files, environment, self.process.voice);
+            return Self::open(image, files, self.process.voice);
         }
-        let mut another = Self::load(image, environment, self.process.voice)?;
+        let mut another = Self::load(image, self.process.voice)?;
         another.leaks_unseen = true;
         Ok(another)
     }
 
-    fn open(
-        image: &Image,
-        files: Vec<File>,
-        environment: Environment,
-        voice: Voice,
-    ) -> Result<Self, KernelError> {
-        let mut process = ProcessState::new(voice);
+    fn open(image: &Image, files: Vec<File>, voice: Voice) -> Result<Self, KernelError> {
+        let (mut process, environment) = (ProcessState::new(voice), image.environment);
         // SAFETY: running the user's code, constructors included, is the purpose.
         let open = || unsafe { Library::open(Some(path(&files[0])), RTLD_NOW | RTLD_LOCAL) };
         let mut library = None;
@@ -319,6 +382,8 @@ impl Instance {
             variables,
             is_permanent: image.starts_threads(),
             leaks_unseen: image.has_thread_locals(),
+            discards_blocks: voice == Voice::Muted && image.keeps_its_blocks(),
+            has_hidden_positions: image.has_hidden_positions(),
             threads: Threads::of(&library),
             thread_locals: thread_locals.collect(),
             library: Some(library),
@@ -386,7 +451,7 @@ impl Instance {
     ) -> Result<(), KernelError> {
         let entry = self.entry(function);
         let call = || flushed(self.threads.hold(|| calls::call(entry, signature, task)));
-        match self.process.run(environment, call) {
+        match self.process.run(environment, false, call) {
             (Ok(()), true) => {
                 Err("it drew from `rand` or a relative without seeding it first, so the \
                 numbers would depend on earlier tasks; seed it in every task, from the partition \
@@ -432,6 +497,29 @@ impl Instance {
         unsafe { Statics::new(&self.segments_with_thread_locals(), &[]) }
     }
 
+    /// Its variables, with this thread's, and the blocks of its set-up that they lead to.
+    fn memory(&self, task: &Task<'_>) -> Vec<Range<usize>> {
+        let variables = self.segments_with_thread_locals();
+        // SAFETY: the variables are mapped for as long as the instance is loaded.
+        let reached =
+            unsafe { Reached::from(&variables, &self.process.allocations, task, |_| true) };
+        [variables, reached.blocks].concat()
+    }
+
+    /// A hash of each part of that memory.
+    pub fn hash_memory(&self, task: &Task<'_>) -> Vec<u64> {
+        // SAFETY: it was mapped a moment ago, and the instance is not running.
+        unsafe { statics::hashes(&self.memory(task)) }
+    }
+
+    /// A copy of that memory, if one can be made. It must not outlive the instance or the thread.
+    pub fn snapshot(&self, task: &Task<'_>) -> Option<Snapshot> {
+        // SAFETY: the variables are mapped for as long as the instance is loaded and the thread lives.
+        unsafe {
+            Snapshot::new(&self.segments_with_thread_locals(), &self.process.allocations, task)
+        }
+    }
+
     fn segments_with_thread_locals(&self) -> Vec<Range<usize>> {
         unsafe extern "C" {
             fn __tls_get_addr(module_and_offset: &[usize; 2]) -> usize;
@@ -469,8 +557,8 @@ impl Instance {
             }),
         }
         let is_loaded = files.iter().any(|file| locate(&path(file), libc::RTLD_NOLOAD).is_some());
-        // SAFETY: blocks are tracked only if no code but its own files knows of them.
-        unsafe { self.process.allocations.close(!is_loaded) };
+        // SAFETY: blocks are discarded only if no code but its own files knows of them.
+        unsafe { self.process.allocations.close(self.discards_blocks && !is_loaded) };
         if is_loaded {
             std::mem::forget(files);
             return None;
@@ -542,20 +630,6 @@ fn module_id(file: &File) -> Option<usize> {
         libc::dlinfo(handle, libc::RTLD_DI_TLS_MODID, (&raw mut id).cast());
     }
     (id > 0).then_some(id)
-}
-
-/// Whether `word` is an aligned address in memory that is mapped and belongs to no library.
-fn is_on_heap(word: usize) -> bool {
-    const ADDRESSES: Range<usize> = 1 << 22..1 << 48;
-    let is_mapped = || {
-        let page = word - word % rustix::param::page_size();
-        // SAFETY: this changes nothing, and fails if the page is not mapped.
-        unsafe { libc::msync(page as *mut c_void, 1, libc::MS_ASYNC) == 0 }
-    };
-    word.is_multiple_of(8)
-        && ADDRESSES.contains(&word)
-        && is_mapped()
-        && backtrace::locate(word).is_none()
 }
 
 /// Makes C print each line at once. A worker's output is a pipe, which C would otherwise buffer.

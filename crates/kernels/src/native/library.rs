@@ -11,13 +11,15 @@ use parking_lot::Mutex;
 use stencil_model::{KernelError, Task};
 use thread_local::ThreadLocal;
 
-use super::audit::{self, Auditors};
+use super::audit::{self, Auditors, Outputs};
 use super::bundle::Bundle;
 use super::context::Environment;
+use super::first_reads::FirstReads;
 use super::instance::{Function, Image, Instance, Voice};
 use super::setup::{Progress, Setups};
 use super::statics::Statics;
 use super::trial::Trials;
+use super::twin::{self, Check, Verdict};
 use super::{Callable, NativeConfig};
 use crate::{Role, files};
 
@@ -32,8 +34,10 @@ thread_local! {
 /// An instance that runs tasks for the job. It is boxed, since every task takes it and puts it back.
 struct Pooled {
     statics: Statics,
+    check: Check,
     instance: Instance,
     progress: Progress,
+    first_reads: FirstReads,
     /// Whether it is known that the instance may differ from a fresh one.
     is_dirty: bool,
     /// How many tasks of each kernel it has begun.
@@ -48,10 +52,13 @@ impl Pooled {
     fn new(image: &Image, instance: Instance, is_muted: bool) -> Box<Self> {
         Box::new(Self {
             statics: instance.watch(),
+            // A muted task repeats one that is checked where it runs for the job.
+            check: if is_muted { Check::Sampled } else { Check::Unused },
             // What its constructors or `stencil_init` have allocated can change without a variable changing.
             is_dirty: image.has_hidden_state() || instance.has_allocated(),
             instance,
             progress: Progress::default(),
+            first_reads: FirstReads::default(),
             tasks: BTreeMap::new(),
             thread: THREAD.with(Clone::clone),
             is_muted,
@@ -92,10 +99,10 @@ impl Library {
     ) -> Result<Self, KernelError> {
         let bundle = Bundle::decode(code)?.for_this_machine();
         let (kept, idle, auditors, trials) = Default::default();
-        let image = Image::new(&bundle, role == Role::Serial)?;
+        let image = Image::new(&bundle, environment, role == Role::Serial)?;
         let is_bound_to_threads = image.has_thread_locals();
         let library = Self { image, role, is_bound_to_threads, kept, idle, auditors, trials };
-        let first = library.another(environment, false)?;
+        let first = library.another(false)?;
         if let Some(drivers) = &bundle.platform {
             library.image.platform().check_against(drivers)?;
         }
@@ -112,7 +119,7 @@ impl Library {
     ) -> Result<Callable, KernelError> {
         self.release_kept();
         let idle = self.idle.lock().pop();
-        let pooled = idle.map_or_else(|| self.another(environment, false), Ok)?;
+        let pooled = idle.map_or_else(|| self.another(false), Ok)?;
         let function = pooled.instance.find(name);
         let setups = Setups::find(setups, is_setup, &pooled.instance, environment, self.role);
         self.idle.lock().push(pooled);
@@ -125,6 +132,7 @@ impl Library {
     pub fn run(&self, kernel: &Callable, task: &mut Task<'_>) -> Result<(), KernelError> {
         let mut pooled = self.take(kernel, task.is_muted)?;
         let has_caught_up = kernel.setups.missed_by(&pooled.progress) == Some(0);
+        pooled.check.review(!has_caught_up);
         kernel.setups.catch_up(&mut pooled.instance, &mut pooled.progress, task)?;
         let has_no_data = task.stored().next().is_none() && task.halos.is_empty();
         // `stencil run --check` compares every task, and so needs no audits.
@@ -133,17 +141,23 @@ impl Library {
             true if !has_caught_up || pooled.progress.has_set_variables() => Ok(()),
             true => kernel.run(&mut pooled.instance, task),
             false if has_no_data && task.reductions.is_empty() => {
-                let statics = pooled.instance.watch();
+                let before = pooled.instance.hash_memory(task);
                 kernel.run(&mut pooled.instance, task)?;
-                if statics.has_changed() { Err(NOT_A_SETUP_CALL.into()) } else { Ok(()) }
+                let has_changed = pooled.instance.hash_memory(task) != before;
+                if has_changed { Err(NOT_A_SETUP_CALL.into()) } else { Ok(()) }
             }
             false if is_checked => kernel.run(&mut pooled.instance, task),
             false => self.run_and_audit(kernel, &mut pooled, task),
         };
         // An instance that has failed is dropped, since it may have stopped while it held a lock.
         outcome?;
+        if pooled.tasks.get(&kernel.function) == Some(&1) {
+            pooled.first_reads.note();
+        } else {
+            pooled.first_reads.forget_those_read_again();
+        }
         if self.role == Role::Isolated && pooled.may_have_state() {
-            let fresh = pooled.instance.reload(&self.image, kernel.environment)?;
+            let fresh = pooled.instance.reload(&self.image)?;
             pooled = Pooled::new(&self.image, fresh, false);
         }
         *self.kept[usize::from(task.is_muted)].get_or_default().lock() = Some(pooled);
@@ -177,19 +191,39 @@ impl Library {
         task: &mut Task<'_>,
     ) -> Result<(), KernelError> {
         let nth = *pooled.tasks.entry(kernel.function).and_modify(|count| *count += 1).or_insert(1);
-        let is_audited = nth.is_power_of_two()
+        let is_sample = nth.is_power_of_two()
             && pooled.may_have_state()
             && kernel.audited.fetch_max(nth, Relaxed) < nth;
-        if !is_audited {
-            return kernel.run(&mut pooled.instance, task);
+        let kernels = pooled.tasks.keys().copied();
+        let is_audited =
+            pooled.first_reads.asks_for_audit(kernel.function, task, kernels) || is_sample;
+        let Pooled { check, instance, .. } = pooled;
+        let mut twin = check.twin(&self.image, instance, task);
+        if !is_audited && twin.is_none() {
+            return kernel.run(instance, task);
         }
-        let inputs = (task.writes.to_vec(), task.reductions.to_vec());
-        let (outcome, can_repeat) =
-            files::thread::keeping_originals(|| kernel.run(&mut pooled.instance, task));
+        let mut before = Outputs::default();
+        twin.as_mut().map_or(&mut before, |twin| &mut twin.before).copy_from(task);
+        let ((outcome, time), can_repeat) =
+            files::thread::keeping_originals(|| twin::timed(|| kernel.run(instance, task)));
         if outcome.is_err() || !can_repeat {
             return outcome;
         }
-        match self.auditors.compare(&self.image, kernel, nth, task, inputs)? {
+        let mut is_suspect = false;
+        if let Some(twin) = twin {
+            let verdict = twin.compare(kernel, task, time);
+            is_suspect = verdict == Verdict::Differs;
+            if is_audited || is_suspect {
+                before = std::mem::take(&mut twin.before);
+            }
+            if verdict != Verdict::Agrees {
+                *check = Check::Sampled;
+            }
+        }
+        if !is_audited && !is_suspect {
+            return Ok(());
+        }
+        match self.auditors.compare(&self.image, kernel, is_suspect || nth <= 2, task, before)? {
             Some(symptom) => Err(audit::refusal(&symptom, &pooled.statics.changed_variables())),
             None => Ok(()),
         }
@@ -233,17 +267,13 @@ impl Library {
             }
             None => {
                 drop(idle);
-                self.another(kernel.environment, is_muted)
+                self.another(is_muted)
             }
         }
     }
 
-    fn another(
-        &self,
-        environment: Environment,
-        is_muted: bool,
-    ) -> Result<Box<Pooled>, KernelError> {
+    fn another(&self, is_muted: bool) -> Result<Box<Pooled>, KernelError> {
         let voice = if is_muted { Voice::Quiet } else { Voice::Heard };
-        Ok(Pooled::new(&self.image, Instance::load(&self.image, environment, voice)?, is_muted))
+        Ok(Pooled::new(&self.image, Instance::load(&self.image, voice)?, is_muted))
     }
 }

@@ -10,11 +10,13 @@ mod calls;
 mod canaries;
 mod context;
 pub(crate) mod elf;
+mod first_reads;
 mod guard;
 mod instance;
 mod last_words;
 mod level;
 mod library;
+mod memory;
 mod openmp;
 mod printing;
 mod reads;
@@ -23,6 +25,7 @@ mod setup;
 mod statics;
 mod stops;
 mod trial;
+mod twin;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
@@ -93,15 +96,20 @@ impl Libraries {
     ) -> Result<NativeKernel, KernelError> {
         let mut config: NativeConfig =
             postcard::from_bytes(&spec.config).map_err(|_| "its config is damaged")?;
+        let mut first =
+            DriverContext::first_for(hash, schema).unwrap_or_else(|| config.context.clone());
         let earlier = config.setups.iter_mut().filter_map(|call| call.context.as_mut());
-        earlier.chain([&mut config.context]).try_for_each(DriverContext::reveal_secrets)?;
+        earlier
+            .chain([&mut first, &mut config.context])
+            .try_for_each(DriverContext::reveal_secrets)?;
+        let first = Environment::new(first, role);
         let (environment, mut loaded) =
             (Environment::new(config.context.clone(), role), self.0.lock());
         let library = match loaded.get(&hash) {
             Some(library) => library.clone(),
             None => {
                 let code = schema.code.get(&hash).ok_or("its code was not shipped")?;
-                Arc::new(Library::load(code, environment, role)?)
+                Arc::new(Library::load(code, first, role)?)
             }
         };
         loaded.insert(hash, library.clone());

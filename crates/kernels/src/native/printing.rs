@@ -4,6 +4,7 @@
 //! prints is noted, so that the error for a [`STOP`](super::stops) can quote it.
 #![allow(unsafe_code)]
 
+use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::LazyLock;
 
@@ -11,14 +12,28 @@ use super::calls::items;
 use super::stops;
 
 /// The address of a C stream that discards what it is given.
-static NOWHERE: LazyLock<usize> =
-    // SAFETY: both are C strings.
-    LazyLock::new(|| unsafe { libc::fopen(c"/dev/null".as_ptr(), c"we".as_ptr()) } as usize);
+static NOWHERE: LazyLock<usize> = LazyLock::new(open_nowhere);
 
 /// The address of a `std::ostream` that writes to [`NOWHERE`], as `std::cout` does to `stdout`.
 static NOWHERE_IN_CPP: LazyLock<Option<usize>> = LazyLock::new(|| {
-    const BUFFER: &str = "_ZN9__gnu_cxx18stdio_sync_filebufIcSt11char_traitsIcEEC1EP8_IO_FILE";
-    const STREAM: &str = "_ZNSoC1EPSt15basic_streambufIcSt11char_traitsIcEE";
+    let buffer = "_ZN9__gnu_cxx18stdio_sync_filebufIcSt11char_traitsIcEEC1EP8_IO_FILE";
+    cpp_stream("_ZNSoC1EPSt15basic_streambufIcSt11char_traitsIcEE", buffer, *NOWHERE)
+});
+
+/// The same for `std::wcout`. A C stream is either narrow or wide, so this has its own.
+static NOWHERE_IN_WIDE_CPP: LazyLock<Option<usize>> = LazyLock::new(|| {
+    let stream = "_ZNSt13basic_ostreamIwSt11char_traitsIwEEC1EPSt15basic_streambufIwS1_E";
+    let buffer = "_ZN9__gnu_cxx18stdio_sync_filebufIwSt11char_traitsIwEEC1EP8_IO_FILE";
+    cpp_stream(stream, buffer, open_nowhere())
+});
+
+fn open_nowhere() -> usize {
+    // SAFETY: both are C strings.
+    unsafe { libc::fopen(c"/dev/null".as_ptr(), c"we".as_ptr()) as usize }
+}
+
+/// Makes a stream on the C stream `file`, given the names of its constructor and of its buffer's.
+fn cpp_stream(stream: &str, buffer: &str, file: usize) -> Option<usize> {
     // SAFETY: the kernel is about to load this library anyway. Each constructor takes one pointer,
     // and gets more room than its class needs. Neither the objects nor the library are ever freed.
     unsafe {
@@ -28,9 +43,18 @@ static NOWHERE_IN_CPP: LazyLock<Option<usize>> = LazyLock::new(|| {
             library.get::<unsafe extern "C" fn(usize, usize)>(name).ok()?(object, argument);
             Some(object)
         };
-        construct(STREAM, construct(BUFFER, Some(*NOWHERE).filter(|&it| it != 0)?)?)
+        construct(stream, construct(buffer, Some(file).filter(|&it| it != 0)?)?)
     }
-});
+}
+
+thread_local! {
+    static WRITES_TO_FILES: Cell<u64> = const { Cell::new(0) };
+}
+
+/// How often this thread's Fortran statements, or its calls of `write`, have written to a file.
+pub fn writes_to_files() -> u64 {
+    WRITES_TO_FILES.get()
+}
 
 /// The address of the replacement for the symbol called `name`, if it has one.
 pub fn address_of<const IS_MUTED: bool>(name: &str) -> Option<usize> {
@@ -39,6 +63,9 @@ pub fn address_of<const IS_MUTED: bool>(name: &str) -> Option<usize> {
         "writev" => writev::<IS_MUTED> as _,
         _ if !IS_MUTED => return None,
         "printf" | "vprintf" | "__printf_chk" | "__vprintf_chk" | "puts" | "putchar" => print as _,
+        "wprintf" | "vwprintf" | "__wprintf_chk" | "__vwprintf_chk" | "putwchar" => print as _,
+        "putchar_unlocked" | "perror" | "warn" | "warnx" | "vwarn" | "vwarnx" => print as _,
+        "_ZSt5wcout" | "_ZSt5wcerr" | "_ZSt5wclog" => return *NOWHERE_IN_WIDE_CPP,
         "stdout" | "stderr" if *NOWHERE != 0 => std::ptr::from_ref(&*NOWHERE).cast(),
         "_ZSt4cout" | "_ZSt4cerr" | "_ZSt4clog" => return *NOWHERE_IN_CPP,
         _ => return None,
@@ -76,6 +103,8 @@ unsafe extern "C" fn writev<const IS_MUTED: bool>(
         if IS_MUTED {
             return text.len() as isize;
         }
+    } else {
+        WRITES_TO_FILES.set(writes_to_files() + 1);
     }
     // SAFETY: these are the caller's arguments to the same function.
     unsafe { libc::writev(file, parts, count) }

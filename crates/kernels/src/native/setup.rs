@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::context::{DriverContext, Environment};
 use super::instance::{Function, Instance};
+use super::printing::writes_to_files;
 use crate::files::{self, Occasion};
 use crate::{Role, Signature};
 
@@ -108,8 +109,14 @@ impl Setups {
             let occasion = if is_launched { Occasion::Launch } else { Occasion::Copy };
             let key = instance.set_up_key(&self.hashes[..number]);
             let set_up = || {
+                let writes = writes_to_files();
                 instance.set_up(call.function, signature, call.environment, &mut task)?;
-                Ok(statics.has_changed() || instance.has_allocated())
+                // A call may have skipped a line or drawn a number. One that writes files is taken
+                // to be each partition's output instead.
+                let may_have_advanced = instance.has_hidden_positions
+                    && writes == writes_to_files()
+                    && !files::thread::has_changes();
+                Ok(may_have_advanced || statics.has_changed() || instance.has_allocated())
             };
             progress.has_set_variables = files::thread::set_up(key, occasion, set_up)
                 .map_err(|why| format!("its set-up call `{name}` failed: {why}"))?;

@@ -4,8 +4,9 @@
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::LazyLock;
 
-use stencil_forensics::backtrace::source_name;
+use stencil_forensics::backtrace::{self, source_name};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// In a range that is larger than this, only the pages that have been written are read. Fortran models often declare
@@ -45,16 +46,44 @@ impl Statics {
     }
 }
 
+/// # Safety
+/// The ranges of addresses must be readable.
+pub unsafe fn hashes(ranges: &[Addresses]) -> Vec<u64> {
+    ranges.iter().map(hash).collect()
+}
+
 /// Whether any aligned word that may have been written in `ranges` passes `test`.
 ///
 /// # Safety
 /// The ranges of addresses must be readable.
-pub unsafe fn any_word(ranges: &[Addresses], test: impl Fn(usize) -> bool) -> bool {
+pub unsafe fn any_word(ranges: &[Addresses], mut test: impl FnMut(usize) -> bool) -> bool {
     ranges.iter().flat_map(parts_in_use).any(|part| {
         // SAFETY: any bytes make a word.
         let (_, words, _) = unsafe { bytes(&part).align_to::<usize>() };
-        words.iter().copied().any(&test)
+        words.iter().copied().any(&mut test)
     })
+}
+
+/// Whether `word` lies where the C library allocates: high up, or near the program's break.
+pub fn may_be_address(word: usize) -> bool {
+    // SAFETY: given zero, it changes nothing.
+    static BREAK: LazyLock<usize> = LazyLock::new(|| unsafe { libc::sbrk(0) }.addr());
+    let stack = (&raw const word).addr();
+    (stack / 16..stack * 2).contains(&word) || word >= 1 << 22 && word.abs_diff(*BREAK) < 1 << 34
+}
+
+/// Whether `word` is an aligned address in memory that is mapped and belongs to no library.
+pub fn is_on_heap(word: usize) -> bool {
+    word.is_multiple_of(8)
+        && may_be_address(word)
+        && is_mapped(&(word..word + 1))
+        && backtrace::locate(word).is_none()
+}
+
+pub fn is_mapped(range: &Addresses) -> bool {
+    let start = range.start - range.start % rustix::param::page_size();
+    // SAFETY: this changes nothing, and fails if any page is not mapped.
+    unsafe { libc::msync(start as _, range.end - start, libc::MS_ASYNC) == 0 }
 }
 
 /// The parts of `range` outside which it is as the library's file has it, in ascending order.

@@ -67,7 +67,7 @@ impl Trials {
         let kept = self.0.get_or_default();
         let (mut instance, mut progress) = match kept.take() {
             Some(used) if kernel.setups.missed_by(&used.1).is_some() => used,
-            _ => (Instance::load(image, kernel.environment, Voice::Muted)?, Progress::default()),
+            _ => (Instance::load(image, Voice::Muted)?, Progress::default()),
         };
         kernel.setups.catch_up(&mut instance, &mut progress, task)?;
         KNOWN_CAUSE.set(Some(CAUSE_OF_CRASH));

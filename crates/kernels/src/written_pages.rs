@@ -99,6 +99,15 @@ impl TrackedPages {
     /// The offsets of the bytes that may have been written since the last call: those in written
     /// pages, and those at either end that fill no page. `None` if that cannot be known.
     pub fn take_suspects(&self) -> Option<Vec<Range<usize>>> {
+        self.scan(PM_SCAN_WP_MATCHING)
+    }
+
+    /// The same, but they stay suspects, so that writing them again costs nothing.
+    pub fn all_suspects(&self) -> Option<Vec<Range<usize>>> {
+        self.scan(0)
+    }
+
+    fn scan(&self, flags: u64) -> Option<Vec<Range<usize>>> {
         if self.is_stopped.load(Relaxed) || !self.tracker.is_ours() {
             return None;
         }
@@ -110,7 +119,7 @@ impl TrackedPages {
             // The fields of `struct pm_scan_arg`.
             let mut scan = [0_u64; 12];
             scan[0] = size_of_val(&scan) as u64;
-            scan[1] = PM_SCAN_WP_MATCHING | PM_SCAN_CHECK_WPASYNC;
+            scan[1] = flags | PM_SCAN_CHECK_WPASYNC;
             (scan[2], scan[3]) = (start, pages.end as u64);
             (scan[5], scan[6]) = (runs.as_mut_ptr().expose_provenance() as u64, runs.len() as u64);
             (scan[9], scan[11]) = (PAGE_IS_WRITTEN, PAGE_IS_WRITTEN);
