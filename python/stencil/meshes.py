@@ -243,6 +243,8 @@ class Location(Grid):
         if costs.any():
             native.hint_costs([*enumerate(costs.tolist())])
         self._numbers = Table(self, "numbers", [*map(self._rows.stored, parts)], None)
+        if mesh._is_auto:
+            native.ship(_native.NOTE + b"automatic parts for\0" + self._numbers.name.encode())
 
     def forcing(self, *_: Any, **__: Any) -> NoReturn:
         """A mesh has no such method."""

@@ -9,6 +9,7 @@ pub mod checksum;
 pub mod debug;
 mod files;
 pub mod float_modes;
+mod mesh_parts;
 mod native;
 mod platform;
 pub mod python;
@@ -136,7 +137,13 @@ impl KernelLoader for Loader {
         match (&spec.source, self.role) {
             (KernelSource::Builtin, _) | (_, Role::Serial) => load(),
             (KernelSource::Python(_), role) if !role.observes_python() => load(),
-            _ => Ok(Arc::new(files::Observed::load(self.files.clone(), schema, load)?)),
+            (_, role) => {
+                let kernel = Arc::new(files::Observed::load(self.files.clone(), schema, load)?);
+                Ok(match role {
+                    Role::Isolated => kernel,
+                    _ => Arc::new(mesh_parts::Tested::new(kernel)),
+                })
+            }
         }
     }
 

@@ -52,6 +52,18 @@ impl IndexLists {
         &self.parts
     }
 
+    /// Lists for one task, in which `partition` stores as many cells, but owns only the first half.
+    pub fn halved(&self, partition: PartitionId) -> Self {
+        let mut parts = vec![ListedPart::default(); partition.index()];
+        parts.extend(self.parts.get(partition.index()).cloned().map(|mut part| {
+            let disowned = part.cells / 2;
+            part.cells -= disowned;
+            part.entry(partition).received += disowned;
+            part
+        }));
+        Self { parts }
+    }
+
     /// The cells of `sender` that `reader` gets.
     pub fn sent(&self, sender: PartitionId, reader: PartitionId) -> &[u32] {
         self.between(sender, reader).map_or(&[], |it| &it.sent)
