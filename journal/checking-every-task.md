@@ -28,4 +28,12 @@ Nor has one with over 16 MiB, since each core would hold it three times. These h
 
 ## What it costs
 
-COSTS
+These are microseconds a task, for a five-point kernel in C on tiles of 256 by 256, on one core of a busy host. Each range has three runs.
+The second row is a development build, so only its two columns can be compared. It also [hashes every input](bugs/stray-write-to-an-input.md).
+
+| Build | A local work array | A static one |
+|---|---|---|
+| Before, release | 90-111 | 82-100 |
+| After, development | 298-326 | 399-436 |
+
+A core with a twin also holds two more copies of its library's memory, and of one task's outputs.
