@@ -4,10 +4,9 @@ import hashlib
 import os
 import re
 import subprocess
-import zlib
-from contextlib import suppress
 
 import pytest
+from leaks import logged, stored
 from support import Cluster, run
 
 import stencil
@@ -47,17 +46,8 @@ int force(stencil_task *task) {
 """
 
 
-def contents(folder):
-    """Each file, and whatever lies compressed in one."""
-    for data in (it.read_bytes() for it in folder.rglob("*") if it.is_file()):
-        yield data
-        for header in re.finditer(rb"\x78[\x01\x5e\x9c\xda]", data):
-            with suppress(zlib.error):
-                yield zlib.decompressobj().decompress(memoryview(data)[header.start() :])
-
-
 def is_in(folder, text):
-    return any(text in it for it in contents(folder))
+    return text in stored(folder)
 
 
 @pytest.fixture
@@ -137,7 +127,7 @@ def test_a_secret_is_each_machines_own_and_is_never_logged(tmp_path, monkeypatch
                 answer(kernel)
         cluster.run("up", "--machines", 2, "--cores", 1)
         assert [*map(answer, kernels)] == [({918273645}, 1)] * len(kernels)
-    assert is_in(cluster.folder, b"the Weddell Sea")
+    assert not logged(cluster.folder, known=b"the Weddell Sea").count(b"918273645")
     assert not is_in(tmp_path, b"918273645")
 
 
@@ -218,9 +208,9 @@ def test_a_secret_that_only_the_driver_or_an_import_reads_is_not_kept(tmp_path, 
     with Cluster(tmp_path / "cluster", machines=3, cores=1) as cluster:
         cluster.run("run", tmp_path / "model.py", "--name", "job", "--", loop, code=9)
         cluster.run("export", "job", tmp_path / "export")
-    assert is_in(cluster.folder, b"A_TOKEN")
-    assert not is_in(tmp_path, b"s918273645")
-    assert not is_in(tmp_path, hashlib.sha256(b"'s918273645'").hexdigest()[:16].encode())
+    found = logged(cluster.folder, known=b"A_TOKEN") + stored(tmp_path)
+    assert not found.count(b"s918273645")
+    assert not found.count(hashlib.sha256(b"'s918273645'").hexdigest()[:16].encode())
 
 
 PRELOADED = """
@@ -311,3 +301,4 @@ def test_a_credential_that_a_program_reads_is_needed_too(tmp_path, monkeypatch):
         for way in ways:
             drive(way, 0)
     assert not is_in(cluster.folder, key["HASH_KEY"].encode())
+    assert not logged(cluster.folder, known=b"HASH_KEY").count(key["HASH_KEY"].encode())

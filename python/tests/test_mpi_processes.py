@@ -4,6 +4,7 @@ import os
 import signal
 
 import pytest
+from leaks import logged
 from mpi_lab import build, build_loop, running
 from support import PATIENCE_S, Cluster, wait_for
 
@@ -149,6 +150,7 @@ def test_no_unread_variable_reaches_an_export_or_the_log(tmp_path, monkeypatch):
             job.cancel()
     stored = [it for it in (*export.rglob("*"), *cluster.folder.rglob("*")) if it.is_file()]
     assert not [it for it in stored if b"dummy-" in it.read_bytes()]
+    assert not logged(cluster.folder, known=bytes(export.parent)).count(b"dummy-")
     with (
         Cluster(tmp_path / "second", machines=1, cores=1) as cluster,
         running(cluster, tmp_path, "--resume-from", export) as job,

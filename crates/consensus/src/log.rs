@@ -171,9 +171,9 @@ impl Log {
 
 async fn open_folder(config: &Config) -> Result<(LogStore, Arc<Snapshots>), OpenError> {
     let (dir, address) = (config.dir.clone(), config.address.clone());
-    let cluster = config.access.cluster_id().to_string();
+    let access = config.access.clone();
     let is_lone = config.controllers.len() == 1;
-    let open = move || store::open(&dir, &cluster, &address, is_lone);
+    let open = move || store::open(&dir, &access, &address, is_lone);
     let opened = tokio::task::spawn_blocking(open).await;
     opened.map_err(|panic| OpenError::Damaged {
         dir: config.dir.clone(),

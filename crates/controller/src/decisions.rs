@@ -122,6 +122,11 @@ fn log_event(job: &Job, Event { iteration, kind, .. }: &Event) {
             text = format!("rolled back to iteration {iteration}, since {reason}");
             "rollback"
         }
+        EventKind::Failed { .. } => {
+            // An error may quote a password, and this file is not encrypted.
+            text = "failed; `stencil events` has the error".into();
+            "job"
+        }
         EventKind::Suspended { .. } => "allocation",
         EventKind::Patched { .. } => "patch",
         EventKind::CheckpointSaved { .. } | EventKind::CheckpointFailed { .. } => "checkpoint",

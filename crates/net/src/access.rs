@@ -2,13 +2,14 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stencil_durable::Draft;
 
+use crate::LogKey;
 use crate::tls::{Credentials, Role, Settings};
 
 const FILE_VERSION: u32 = 1;
@@ -81,9 +82,30 @@ impl Access {
         Ok((cluster, client))
     }
 
+    /// Replaces both access files in `folder` with ones that refuse every holder of the old. The
+    /// cluster keeps its id and its log's key, and so its data folders. Returns the cluster's access.
+    ///
+    /// If it is cut short, call it again.
+    pub fn renew(folder: &Path) -> Result<Self, AccessError> {
+        let path_of = |role: Role| folder.join(role.file_name());
+        let old = Self::load(&path_of(Role::Cluster))?;
+        if old.role() != Role::Cluster {
+            return Err(AccessError::Damaged(path_of(Role::Cluster), "it is a client's".into()));
+        }
+        let (cluster, client) = Credentials::issue(old.cluster_id().into())
+            .map_err(|error| AccessError::Generate(error.to_string()))?;
+        let replace = |credentials| {
+            let access = Self::new(credentials).map_err(AccessError::Generate)?;
+            let path = path_of(access.role());
+            access.replace(&path).map(|()| access).map_err(|error| AccessError::Io(path, error))
+        };
+        replace(client)?;
+        replace(Credentials { log_key: Some(old.log_key().0), ..cluster })
+    }
+
     /// Writes an owner-only access file, durably and all at once. Never overwrites.
     pub fn save(&self, path: &Path) -> Result<(), AccessError> {
-        self.write_new(path).map_err(|error| match error.kind() {
+        self.draft(path).and_then(Draft::create).map_err(|error| match error.kind() {
             io::ErrorKind::AlreadyExists => AccessError::Exists(path.into()),
             _ => AccessError::Io(path.into(), error),
         })
@@ -117,17 +139,29 @@ impl Access {
         self.tls.role
     }
 
+    /// The key with which controllers encrypt their log. A client's opens nothing.
+    pub fn log_key(&self) -> &LogKey {
+        &self.tls.log_key
+    }
+
     fn new(credentials: Credentials) -> Result<Self, String> {
         let tls = Settings::new(&credentials).map_err(|error| error.to_string())?;
         Ok(Self { credentials: Arc::new(credentials), tls: Arc::new(tls) })
     }
 
-    fn write_new(&self, path: &Path) -> io::Result<()> {
+    /// The file keeps its owner, since root may renew those of a service's account.
+    fn replace(&self, path: &Path) -> io::Result<()> {
+        let draft = self.draft(path)?;
+        fchown(draft.file(), fs::metadata(path).ok().map(|it| it.uid()), None)?;
+        draft.replace()
+    }
+
+    fn draft(&self, path: &Path) -> io::Result<Draft> {
         let draft = Draft::new(path, 0o600)?;
         let contents = &*self.credentials;
         let versioned = Versioned { stencil_access_version: FILE_VERSION, contents };
         writeln!(draft.file(), "{}", serde_json::to_string_pretty(&versioned)?)?;
-        draft.create()
+        Ok(draft)
     }
 }
 

@@ -19,6 +19,8 @@ use rustls::time_provider::TimeProvider;
 use rustls::{AlertDescription, ClientConfig, CommonState, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 
+use crate::LogKey;
+
 const CLUSTER_NAME: &str = "cluster.stencil.invalid";
 const CLIENT_NAME: &str = "client.stencil.invalid";
 
@@ -48,6 +50,9 @@ pub(crate) struct Credentials {
     pub authority: String,
     pub certificate: String,
     pub key: String,
+    /// The key of the log, once it no longer follows from `key`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub log_key: Option<[u8; 32]>,
 }
 
 impl Credentials {
@@ -55,8 +60,11 @@ impl Credentials {
     pub fn generate() -> Result<(Self, Self), rcgen::Error> {
         let mut id = [0; 8];
         provider().secure_random.fill(&mut id).map_err(|_| rcgen::Error::RingUnspecified)?;
-        let cluster_id = format!("{:016x}", u64::from_le_bytes(id));
+        Self::issue(format!("{:016x}", u64::from_le_bytes(id)))
+    }
 
+    /// The same for a cluster that has an id. No earlier credentials are valid under the new authority.
+    pub fn issue(cluster_id: String) -> Result<(Self, Self), rcgen::Error> {
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, format!("Stencil {cluster_id}"));
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -73,6 +81,7 @@ impl Credentials {
                 authority: authority.pem(),
                 certificate: params.signed_by(&key, &authority)?.pem(),
                 key: key.serialize_pem(),
+                log_key: None,
             })
         };
         use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
@@ -88,6 +97,7 @@ fn new_key() -> Result<KeyPair, rcgen::Error> {
 /// Credentials in the form that rustls uses.
 pub(crate) struct Settings {
     pub role: Role,
+    pub log_key: LogKey,
     pub dialer: Arc<ClientConfig>,
     pub acceptor: Arc<ServerConfig>,
 }
@@ -97,6 +107,8 @@ impl Settings {
     pub fn new(credentials: &Credentials) -> Result<Self, Box<dyn std::error::Error>> {
         let certificate = CertificateDer::from_pem_slice(credentials.certificate.as_bytes())?;
         let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())?;
+        let log_key =
+            credentials.log_key.map_or_else(|| LogKey::derived_from(key.secret_der()), LogKey);
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(credentials.authority.as_bytes())?)?;
         let roots = Arc::new(roots);
@@ -118,7 +130,7 @@ impl Settings {
             .with_single_cert(vec![certificate], key)?;
         acceptor.session_storage = Arc::new(NoServerSessionStorage {});
         acceptor.send_tls13_tickets = 0;
-        Ok(Self { role, dialer: Arc::new(dialer), acceptor: Arc::new(acceptor) })
+        Ok(Self { role, log_key, dialer: Arc::new(dialer), acceptor: Arc::new(acceptor) })
     }
 }
 

@@ -12,6 +12,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt};
+use stencil_net::Access;
 
 use crate::error::Fault;
 use crate::member::Member;
@@ -24,12 +25,12 @@ use crate::{Address, LogId, MemberId, OpenError, Seat, Waiting};
 /// The note's file, which holds the owner's command.
 const NOTE: &str = "recover";
 
-/// Marks the log in `dir` as the one from which the cluster with this id starts again, and returns
+/// Marks the log in `dir` as the one from which the cluster of `access` starts again, and returns
 /// its controller's address. Commits that only other logs had are lost. `command` is applied after
 /// everything in the log, so that the owner can allow for them.
-pub async fn recover(dir: &Path, cluster: &str, command: &[u8]) -> Result<Address, OpenError> {
+pub async fn recover(dir: &Path, access: &Access, command: &[u8]) -> Result<Address, OpenError> {
     let address = store::folder::address(dir)?;
-    let (log, _) = store::open(dir, cluster, &address, false)?;
+    let (log, _) = store::open(dir, access, &address, false)?;
     let outcome = match log.last_log_id() {
         None => Err(OpenError::NoLog(dir.into())),
         Some(_) => store::folder::replace_file(dir, NOTE, &[command])

@@ -160,7 +160,7 @@ async fn a_witness_that_comes_late_stops_old_logs_until_they_are_recovered_from(
         cluster.stop_all().await;
         let config = &cluster.slots[0].config;
         let command = postcard::to_stdvec(&(1_000u64, 0u64)).unwrap();
-        recover(&config.dir, config.access.cluster_id(), &command).await.unwrap();
+        recover(&config.dir, &config.access, &command).await.unwrap();
         for i in 1..size {
             cluster.wipe(i).await;
         }
@@ -180,7 +180,7 @@ async fn the_logs_that_a_recovery_gave_up_do_not_lead_again() {
     let recover_from = async |cluster: &mut Cluster, survivor: usize| {
         let config = &cluster.slots[survivor].config;
         let command = postcard::to_stdvec(&(1_000u64, 0u64)).unwrap();
-        recover(&config.dir, config.access.cluster_id(), &command).await.unwrap();
+        recover(&config.dir, &config.access, &command).await.unwrap();
         for i in cluster.others(survivor) {
             cluster.wipe(i).await;
         }
@@ -226,7 +226,7 @@ async fn a_second_recovery_from_the_same_cluster_gives_up_the_first() {
         restore(&mut cluster, &[survivor], &logs[0]).await;
         let config = &cluster.slots[survivor].config;
         let command = postcard::to_stdvec(&(1_000u64, 0u64)).unwrap();
-        recover(&config.dir, config.access.cluster_id(), &command).await.unwrap();
+        recover(&config.dir, &config.access, &command).await.unwrap();
         for i in cluster.others(survivor) {
             cluster.wipe(i).await;
         }
@@ -268,7 +268,7 @@ async fn the_votes_of_a_first_recoverys_logs_do_not_turn_a_witness_against_the_s
         restore(&mut cluster, &[survivor], &logs[0]).await;
         let config = &cluster.slots[survivor].config;
         let command = postcard::to_stdvec(&(1_000u64, 0u64)).unwrap();
-        recover(&config.dir, config.access.cluster_id(), &command).await.unwrap();
+        recover(&config.dir, &config.access, &command).await.unwrap();
         for i in cluster.others(survivor) {
             cluster.wipe(i).await;
         }

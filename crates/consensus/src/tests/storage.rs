@@ -1,6 +1,6 @@
 //! The folder: openraft's own suite, and folders that must be refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -23,7 +23,8 @@ struct Builder;
 impl StoreBuilder<Types, LogStore, Machine, TempDir> for Builder {
     async fn build(&self) -> Result<(TempDir, LogStore, Machine), StorageError<Types>> {
         let dir = TempDir::new().unwrap();
-        let (log, snapshots) = store::open(dir.path(), "cluster", "host:1", false).unwrap();
+        let (log, snapshots) =
+            store::open(dir.path(), &Access::generate().unwrap().0, "host:1", false).unwrap();
         let (updates, mut received) = tokio::sync::mpsc::channel(8);
         tokio::spawn(async move {
             while let Some(update) = received.recv().await {
@@ -88,8 +89,9 @@ async fn a_flipped_bit_is_noticed() {
     cluster.stop(0).await;
     for (path, intact) in files(&config.dir) {
         let mut broken = intact.clone();
-        // Padding is made of sevens. The file also holds free pages, so spoil every run of them.
-        let runs = broken.as_chunks_mut::<1024>().0.iter_mut().filter(|run| **run == [7; 1024]);
+        // Only encrypted bytes are so varied. The file also holds free pages, so spoil every run of them.
+        let is_encrypted = |run: &[u8; 1024]| BTreeSet::from_iter(run).len() > 200;
+        let runs = broken.as_chunks_mut::<1024>().0.iter_mut().filter(|run| is_encrypted(run));
         if runs.map(|run| run[0] ^= 1).count() == 0 {
             broken[3] ^= 1;
         }
@@ -103,7 +105,8 @@ async fn a_flipped_bit_is_noticed() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_lone_log_that_is_damaged_never_opens_without_its_last_write() {
     let dir = TempDir::new().unwrap();
-    let open = || store::open(dir.path(), "cluster", "host:1", true).map(|(log, _)| log);
+    let (access, _) = Access::generate().unwrap();
+    let open = || store::open(dir.path(), &access, "host:1", true).map(|(log, _)| log);
     let mut log = open().unwrap();
     for raft_term in 1..=3 {
         log.save_vote(&Vote::new(raft_term, MemberId::from(1))).await.unwrap();
@@ -117,7 +120,7 @@ async fn a_lone_log_that_is_damaged_never_opens_without_its_last_write() {
         broken[at + 20] ^= 1;
         std::fs::write(&file, broken).unwrap();
         // The caller takes a panic for damage too.
-        if let Ok(Ok(log)) = std::panic::catch_unwind(open) {
+        if let Ok(Ok(log)) = std::panic::catch_unwind(std::panic::AssertUnwindSafe(open)) {
             assert_eq!(log.raft_term(), 3, "the page at {at}");
             log.close().await;
         }
@@ -134,10 +137,10 @@ async fn a_first_start_that_is_cut_short_leaves_no_damage() {
     // One dies with its log half made.
     let Config { dir, address, access, .. } = &cluster.slots[0].config;
     let die = |file: &Path| std::fs::write(file, [0; 4096]).and(Err(std::io::Error::other("dead")));
-    assert!(store::folder::claim(dir, access.cluster_id(), address, die).is_err());
+    assert!(store::folder::claim(dir, access, address, die).is_err());
     // Another dies just before its log gets its name.
     let Config { dir, address, access, .. } = &cluster.slots[1].config;
-    store::open(dir, access.cluster_id(), address, false).unwrap().0.close().await;
+    store::open(dir, access, address, false).unwrap().0.close().await;
     std::fs::rename(dir.join("log.redb"), dir.join("log.redb.new")).unwrap();
     cluster.start_all().await;
     cluster.converge().await;

@@ -91,7 +91,7 @@ pub async fn recover(dir: &Path, access: &Access) -> Result<String, ServeError> 
     let (time_ms, incarnation) = (now(Instant::now()).wall_ms, Incarnation(rand::random()));
     let command = Command { time_ms, incarnation, op: Op::Recovered };
     let (log, command) = (dir.join(LOG_FOLDER), stencil_formats::encode(&command));
-    Ok(stencil_consensus::recover(&log, access.cluster_id(), &command).await?)
+    Ok(stencil_consensus::recover(&log, access, &command).await?)
 }
 
 /// The same as [`serve`], on a listener that is bound already.

@@ -9,6 +9,8 @@ use openraft::EntryPayload;
 use openraft::storage::IOFlushed;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize};
+use stencil_durable::sync_folder;
+use stencil_net::LogKey;
 use tokio::sync::{oneshot, watch};
 
 use super::folder::{LOG_FILE, damaged, io_error};
@@ -17,7 +19,11 @@ use crate::raft::types::{Entry, Record, Types, Vote, entry_run};
 use crate::rejoin::{Founding, Standing};
 use crate::{GroupId, LogId, MemberId, OpenError};
 
-const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("encrypted entries");
+/// Format 4 and earlier have this table instead.
+const PLAIN_ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+/// Takes the place of such a log, once it is whole.
+const ENCRYPTED_COPY: &str = "log.redb.encrypted";
 const STATE: TableDefinition<&str, &[u8]> = TableDefinition::new("state");
 /// Reads are served from our own copy, so redb needs little cache.
 const CACHE_BYTES: usize = 16 << 20;
@@ -92,6 +98,7 @@ pub(super) enum Work {
 
 pub(super) struct Disk {
     database: Database,
+    key: LogKey,
     /// No other member has a copy of this log.
     is_lone: bool,
     #[cfg(test)]
@@ -105,7 +112,7 @@ impl Disk {
         std::fs::File::open(file)?.sync_all()
     }
 
-    pub fn open(dir: &Path, is_lone: bool) -> Result<(Self, Contents), OpenError> {
+    pub fn open(dir: &Path, key: &LogKey, is_lone: bool) -> Result<(Self, Contents), OpenError> {
         let opened = Database::builder()
             .set_cache_size(CACHE_BYTES)
             .set_check_integrity_on_open(true)
@@ -126,6 +133,7 @@ impl Disk {
         })?;
         let disk = Self {
             database,
+            key: key.clone(),
             is_lone,
             #[cfg(test)]
             delay: crate::tests::sync_delay(dir),
@@ -149,10 +157,51 @@ impl Disk {
             committed: get(&state, "committed")?.flatten(),
             ..Contents::default()
         };
-        for row in transaction.open_table(ENTRIES)?.iter()? {
-            contents.insert(postcard::from_bytes(row?.1.value())?);
+        let plain = plain_entries(&transaction)?;
+        let is_plain = plain.is_some();
+        for row in plain.map_or_else(|| transaction.open_table(ENTRIES), Ok)?.iter()? {
+            let stored = row?.1.value().to_vec();
+            let entry = if is_plain { Some(stored) } else { self.key.decrypt(stored) };
+            contents.insert(postcard::from_bytes(&entry.ok_or("an entry is corrupt")?)?);
         }
         Ok(contents)
+    }
+
+    /// Replaces the log of an earlier release with an encrypted one. That is a new file, since the
+    /// free pages of the old one hold entries too.
+    pub fn encrypt_earlier(&mut self, dir: &Path) -> io::Result<()> {
+        let path = dir.join(ENCRYPTED_COPY);
+        let copy = self.encrypted_copy(&path).inspect_err(|_| drop(std::fs::remove_file(&path)));
+        if let Some(copy) = copy.map_err(io::Error::other)? {
+            std::fs::rename(path, dir.join(LOG_FILE))?;
+            sync_folder(dir)?;
+            self.database = copy;
+        }
+        Ok(())
+    }
+
+    /// `None` if the log needs none.
+    fn encrypted_copy(&self, path: &Path) -> Result<Option<Database>, Fault> {
+        let source = self.database.begin_read()?;
+        let Some(plain) = plain_entries(&source)? else { return Ok(None) };
+        // This empties a copy that was cut short.
+        std::fs::File::create(path)?;
+        let copy = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
+        let mut transaction = copy.begin_write()?;
+        transaction.set_two_phase_commit(true);
+        let mut entries = transaction.open_table(ENTRIES)?;
+        for row in plain.iter()? {
+            let (index, entry) = row?;
+            entries.insert(index.value(), &*self.key.encrypt(&[entry.value()])?)?;
+        }
+        let mut state = transaction.open_table(STATE)?;
+        for row in source.open_table(STATE)?.iter()? {
+            let (name, value) = row?;
+            state.insert(name.value(), value.value())?;
+        }
+        drop((entries, state));
+        transaction.commit()?;
+        Ok(Some(copy))
     }
 
     /// Commits whatever has queued up with one sync, again and again. After one failure nothing
@@ -208,7 +257,8 @@ impl Disk {
                 Change::Append { entries: batch, committed } => {
                     put(&mut state, "committed", &committed)?;
                     for entry in batch {
-                        entries.insert(entry.log_id.index(), &*postcard::to_stdvec(&entry)?)?;
+                        let encrypted = self.key.encrypt(&[&postcard::to_stdvec(&entry)?])?;
+                        entries.insert(entry.log_id.index(), &*encrypted)?;
                     }
                 }
                 Change::TruncateFrom(index) => entries.retain_in(index.., |_, _| false)?,
@@ -220,6 +270,15 @@ impl Disk {
         }
         drop((entries, state));
         Ok(transaction.commit()?)
+    }
+}
+
+fn plain_entries(
+    transaction: &redb::ReadTransaction,
+) -> Result<Option<redb::ReadOnlyTable<u64, &'static [u8]>>, Fault> {
+    match transaction.open_table(PLAIN_ENTRIES) {
+        Err(redb::TableError::TableDoesNotExist(_)) => Ok(None),
+        table => Ok(Some(table?)),
     }
 }
 

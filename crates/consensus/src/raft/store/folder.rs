@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use stencil_durable::{Draft, sync_folder};
 use stencil_formats::{FORMAT, LAYOUT, UNNUMBERED_LAYOUTS};
+use stencil_net::Access;
 
 use crate::OpenError;
 
@@ -18,17 +19,17 @@ const HEADING: &str = "stencil controller log, format ";
 /// Marks a new folder as ours, or checks that an existing one is.
 pub(crate) fn claim(
     dir: &Path,
-    cluster: &str,
+    access: &Access,
     address: &str,
     create_log: fn(&Path) -> io::Result<()>,
 ) -> Result<(), OpenError> {
     match fs::read_to_string(dir.join("format")) {
-        Ok(text) => check(dir, &text, cluster, address),
+        Ok(text) => check(dir, &text, access, address),
         Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(damaged(dir, error)),
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(io_error(dir, error)),
         Err(_) if dir.join(LOG_FILE).exists() => Err(damaged(dir, "no format file")),
         Err(_) => {
-            create(dir, &marker(cluster, address), create_log).map_err(|error| io_error(dir, error))
+            create(dir, &marker(access, address), create_log).map_err(|error| io_error(dir, error))
         }
     }?;
     if !dir.join(LOG_FILE).exists() && dir.join(NEW_LOG_FILE).exists() {
@@ -39,8 +40,8 @@ pub(crate) fn claim(
 
 /// Gives the folder this build's format, so that earlier builds refuse it. Call it once the folder is
 /// locked and has been read, and before anything is written.
-pub(super) fn upgrade(dir: &Path, cluster: &str, address: &str) -> Result<(), OpenError> {
-    let current = marker(cluster, address);
+pub(super) fn upgrade(dir: &Path, access: &Access, address: &str) -> Result<(), OpenError> {
+    let current = marker(access, address);
     if fs::read_to_string(dir.join("format")).is_ok_and(|text| text == current) {
         return Ok(());
     }
@@ -48,8 +49,9 @@ pub(super) fn upgrade(dir: &Path, cluster: &str, address: &str) -> Result<(), Op
 }
 
 /// Every release reads the first three lines, so their form must never change.
-fn marker(cluster: &str, address: &str) -> String {
-    format!("{HEADING}{FORMAT}\n{cluster}\n{address}\n{LAYOUT}\n")
+fn marker(access: &Access, address: &str) -> String {
+    let (cluster, key) = (access.cluster_id(), access.log_key().fingerprint());
+    format!("{HEADING}{FORMAT}\n{cluster}\n{address}\n{LAYOUT}\n{key}\n")
 }
 
 /// The address of the controller that the folder belongs to.
@@ -111,9 +113,13 @@ fn owners<'a>(dir: &Path, text: &'a str) -> Result<Option<(&'a str, &'a str)>, O
     }
 }
 
-fn check(dir: &Path, text: &str, cluster: &str, address: &str) -> Result<(), OpenError> {
+fn check(dir: &Path, text: &str, access: &Access, address: &str) -> Result<(), OpenError> {
+    // Under another key, a sound log would pass for a damaged one.
+    let has_other_key = text.lines().nth(4).is_some_and(|it| it != access.log_key().fingerprint());
     match owners(dir, text)? {
-        Some((owner, _)) if owner != cluster => Err(OpenError::OtherCluster(dir.into())),
+        Some((owner, _)) if owner != access.cluster_id() || has_other_key => {
+            Err(OpenError::OtherCluster(dir.into()))
+        }
         Some((_, owner)) if owner != address => {
             Err(OpenError::OtherAddress { dir: dir.into(), address: owner.into() })
         }

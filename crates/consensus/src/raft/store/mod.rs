@@ -1,4 +1,5 @@
 //! A member's folder: a `format` file that says whose it is, the log, and the newest snapshot.
+//! Entries and snapshots are encrypted, under a key that is not in the folder.
 
 mod disk;
 pub(crate) mod folder;
@@ -13,19 +14,20 @@ pub(crate) use disk::Identity;
 pub(crate) use log::LogStore;
 pub(crate) use small_file::SmallFile;
 pub(crate) use snapshots::Snapshots;
+use stencil_net::Access;
 
 use crate::OpenError;
 
-/// Opens and locks `dir`, for the controller at `address` in `cluster`, which may be its only one.
+/// Opens and locks `dir`, for the controller at `address` in the cluster of `access`, which may have no other.
 pub(crate) fn open(
     dir: &Path,
-    cluster: &str,
+    access: &Access,
     address: &str,
     is_lone: bool,
 ) -> Result<(LogStore, Arc<Snapshots>), OpenError> {
-    folder::claim(dir, cluster, address, disk::Disk::create)?;
-    let (disk, contents) = disk::Disk::open(dir, is_lone)?;
-    let snapshots = Snapshots::open(dir)?;
+    folder::claim(dir, access, address, disk::Disk::create)?;
+    let (mut disk, contents) = disk::Disk::open(dir, access.log_key(), is_lone)?;
+    let snapshots = Snapshots::open(dir, access.log_key())?;
     let covered = snapshots.meta().last_log_id;
     if contents.purged > covered {
         return Err(folder::damaged(dir, "the snapshot is missing or older than the log needs"));
@@ -33,7 +35,9 @@ pub(crate) fn open(
     if contents.identity.is_none() && covered.is_some() {
         return Err(folder::damaged(dir, "there is a snapshot but no log"));
     }
-    folder::upgrade(dir, cluster, address)?;
+    folder::upgrade(dir, access, address)?;
+    let encrypted = disk.encrypt_earlier(dir).and_then(|()| snapshots.encrypt_earlier());
+    encrypted.map_err(|error| folder::io_error(dir, error))?;
     let log = LogStore::start(disk, contents).map_err(|error| folder::io_error(dir, error))?;
     Ok((log, Arc::new(snapshots)))
 }

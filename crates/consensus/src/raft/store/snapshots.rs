@@ -1,4 +1,4 @@
-//! The newest snapshot: in memory, and in one file of header, state and checksum.
+//! The newest snapshot: in memory, and in one encrypted file of header, state and checksum.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use stencil_net::LogKey;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::folder::{damaged, io_error, replace_file_sparing};
@@ -14,24 +15,48 @@ use crate::rejoin::{History, WitnessLists};
 use crate::{LogId, OpenError, Term};
 
 const FILE: &str = "snapshot";
+/// Begins the file, unless it is of format 4 or earlier, which had no encryption.
+const ENCRYPTED: &[u8] = b"encrypted snapshot\n";
 
 pub(crate) struct Snapshots {
     /// Held while writing; `None` once closed.
     dir: Mutex<Option<PathBuf>>,
     /// Always durable.
     newest: Mutex<Option<Snapshot>>,
+    key: LogKey,
+    /// Whether the file was not encrypted when it was opened.
+    was_plain: bool,
 }
 
 impl Snapshots {
-    pub(super) fn open(dir: &Path) -> Result<Self, OpenError> {
-        let newest = match std::fs::read(dir.join(FILE)) {
-            Ok(file) => {
-                Some(decode(file.into()).ok_or_else(|| damaged(dir, "the snapshot is corrupt"))?)
+    pub(super) fn open(dir: &Path, key: &LogKey) -> Result<Self, OpenError> {
+        let file = std::fs::read(dir.join(FILE));
+        let was_plain = file.as_ref().is_ok_and(|it| !it.starts_with(ENCRYPTED));
+        let newest = match file {
+            Ok(mut file) => {
+                let plain = if was_plain {
+                    Some(file)
+                } else {
+                    file.drain(..ENCRYPTED.len());
+                    key.decrypt(file)
+                };
+                let decoded = plain.and_then(|it| decode(it.into()));
+                Some(decoded.ok_or_else(|| damaged(dir, "the snapshot is corrupt"))?)
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             Err(error) => return Err(io_error(dir, error)),
         };
-        Ok(Self { dir: Mutex::new(Some(dir.into())), newest: Mutex::new(newest) })
+        Ok(Self {
+            dir: Mutex::new(Some(dir.into())),
+            newest: Mutex::new(newest),
+            key: key.clone(),
+            was_plain,
+        })
+    }
+
+    /// Replaces the file of an earlier release with an encrypted one.
+    pub(super) fn encrypt_earlier(&self) -> io::Result<()> {
+        self.newest().filter(|_| self.was_plain).map_or(Ok(()), |it| self.write(it, false))
     }
 
     pub fn newest(&self) -> Option<Snapshot> {
@@ -73,7 +98,8 @@ impl Snapshots {
         let Image { term, witnesses, history, state } = &snapshot.snapshot;
         let header = postcard::to_stdvec(&(&snapshot.meta, term, witnesses, history))
             .map_err(io::Error::other)?;
-        replace_file_sparing(dir, FILE, &[&header, state, &checksum(&[&header, state])], can_wait)?;
+        let encrypted = self.key.encrypt(&[&header, state, &checksum(&[&header, state])])?;
+        replace_file_sparing(dir, FILE, &[ENCRYPTED, &encrypted], can_wait)?;
         let _freed_outside_the_lock = self.newest.lock().replace(snapshot);
         Ok(())
     }
