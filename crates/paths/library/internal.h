@@ -146,6 +146,20 @@ void set_stream(struct descriptor *it, FILE *stream);
 bool note_opening(int folder, const char **path, int flags, struct path *room, enum state *state);
 int open_noted(int folder, const char *path, int flags, mode_t mode);
 
+// termination.c
+
+#define DEAF_TO "STENCIL_DEAF_TO="
+enum { DEAFNESS_MAX = 512 };
+// That variable as this process inherited it, or nothing if its node hears SIGTERM.
+extern char deafness[DEAFNESS_MAX];
+// Makes SIGTERM wait in a child that this thread starts, if that child will filter it.
+// If this returns true, the parent must release it, and a child of `fork` must filter it.
+bool hold_termination(void);
+void release_termination(void);
+void filter_termination(void);
+// Whether this program ignores it of its own accord, which its own programs then inherit.
+bool chooses_to_ignore_termination(void);
+
 // fortran.c
 
 // The `open` statement of Fortran that this thread is in.

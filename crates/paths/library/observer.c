@@ -263,7 +263,10 @@ __attribute__((constructor)) static void start(void) {
     remove_variable(setting);
     leave_environment(find_variable("LD_PRELOAD=/proc/"));
     is_dormant = !colon;
+    char **deaf_to = find_variable(DEAF_TO);
+    if (deaf_to) snprintf(deafness, DEAFNESS_MAX, "%s", *deaf_to);
     if (is_dormant) return;
+    if (deaf_to) filter_termination();
     snprintf(process_address, ADDRESS_MAX, "%.*s", (int)(colon - value), value);
     tell(STARTED, colon + 1);
 }

@@ -62,16 +62,22 @@ static int call_with_library(const struct start *it, char *const *variables, con
     size_t count = 0, kept = 2;
     while (variables && variables[count]) count++;
     const char *others = value_in(variables, "LD_PRELOAD=");
-    char preload[SETTING_MAX], setting[SETTING_MAX] = "STENCIL_PATHS=", *all[count + 3];
+    char preload[SETTING_MAX], setting[SETTING_MAX] = "STENCIL_PATHS=", *all[count + 4];
     snprintf(preload, SETTING_MAX, "LD_PRELOAD=%s%s%s", library_path, others ? ":" : "",
              others ? others : "");
     if (address) snprintf(setting, SETTING_MAX, "STENCIL_PATHS=%s:%s", address, it->path);
     all[0] = preload;
     all[1] = setting;
+    bool is_deaf = *deafness && !chooses_to_ignore_termination();
+    if (is_deaf) all[kept++] = deafness;
     for (size_t i = 0; i < count; i++)
-        if (!has_prefix(variables[i], "LD_PRELOAD=")) all[kept++] = variables[i];
+        if (!has_prefix(variables[i], "LD_PRELOAD=") && !has_prefix(variables[i], DEAF_TO))
+            all[kept++] = variables[i];
     all[kept] = NULL;
-    return call_original(it, all);
+    bool is_held = is_deaf && hold_termination();
+    int error = call_original(it, all);
+    if (is_held) release_termination();
+    return error;
 }
 
 static bool is_program(const char *path) {
@@ -169,7 +175,9 @@ SPAWNER(posix_spawn, false)
 SPAWNER(posix_spawnp, true)
 
 REPLACE(pid_t, fork, void) {
+    bool is_held = hold_termination();
     pid_t child = ORIGINAL(fork)();
+    if (is_held) child ? release_termination() : filter_termination();
     if (child > 0) tell_of_child(child);
     return child;
 }

@@ -96,10 +96,8 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
 /// Completes at the first SIGTERM. If the node was started with that signal ignored, as the Slurm
 /// script starts it, it stays ignored.
 fn termination() -> impl Future<Output = ()> {
-    let kind = SignalKind::terminate();
-    let status = procfs::process::Process::myself().and_then(|it| it.status());
-    let is_ignored = status.is_ok_and(|it| it.sigign & (1 << (kind.as_raw_value() - 1)) != 0);
-    let signals = if is_ignored { None } else { signal(kind).ok() };
+    let is_ignored = stencil_node::startup::ignores_termination();
+    let signals = if is_ignored { None } else { signal(SignalKind::terminate()).ok() };
     async move {
         match signals {
             Some(mut signals) => _ = signals.recv().await,

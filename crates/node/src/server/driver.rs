@@ -92,7 +92,7 @@ async fn live(
         let in_os = |(name, value)| (OsString::from_vec(name), OsString::from_vec(value));
         command.env_clear().envs(restored.map(in_os));
     }
-    startup::prepare(command.as_std_mut())?;
+    startup::prepare_on_node(command.as_std_mut())?;
     command.env(DriverRefusal::PIPE_VARIABLE, home.join("refusals"));
     let (for_thread, folder) = (shared.clone(), home.clone());
     let refusals = tokio::task::spawn_blocking(move || {

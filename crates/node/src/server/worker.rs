@@ -127,7 +127,7 @@ impl Run {
         let Shared { config, launcher, .. } = &*self.shared;
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         let mut command = config.own_command();
-        startup::prepare(command.as_std_mut())?;
+        startup::prepare_on_node(command.as_std_mut())?;
         command.arg("worker").arg(name.to_string()).env("STENCIL_WORKER", name.to_string());
         command.process_group(0);
         // A config file that has gone bad since the node started must not keep workers down.
