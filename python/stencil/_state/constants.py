@@ -34,14 +34,14 @@ class Constants:
         self._table.things = [it if _is_constant(it) else None for it in self._table.things]
 
     def path(self, thing: Any) -> bytes | None:
-        """That of `thing` if it is one of them, in the form that `own` takes."""
+        """That of `thing` if it is one of them, as a pickle of what `own` takes."""
         row = self._table.numbers.get(id(thing))
         is_known = row and self._table.things[row] is thing
         return pickle.dumps(self._table.path(row or 0), 5) if is_known else None
 
-    def own(self, saved: Any, path: bytes) -> Any:
+    def own(self, saved: Any, path: Any) -> Any:
         """The one that is equal to `saved`, or else `saved`. An edit may have renamed it."""
-        row, things = child_at(self._table.rows, pickle.loads(path)), self._table.things
+        row, things = child_at(self._table.rows, path), self._table.things
         others = () if isinstance(saved, int | float) else things
         found = [things[row]] if isinstance(row, int) else others
         return next((it for it in found if type(it) is type(saved) and are_equal(it, saved)), saved)

@@ -9,16 +9,20 @@ import io
 import pickle
 from collections.abc import Callable, Container
 from contextlib import suppress
+from types import BuiltinFunctionType, FrameType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from stencil._capture import interrupts, scratch
 from stencil._capture.introspect import CODE, root
+from stencil._capture.origin import is_users
 from stencil._state import arrays, ties
 from stencil._state.declared import Declared
 from stencil.fields import Field
 from stencil.values import Value
+
+_NEVER_TIED = (*CODE, BuiltinFunctionType, MethodType)
 
 
 class _Choice(NamedTuple):
@@ -41,7 +45,10 @@ class Reader:
         declared: Declared,
         inside: Container[int],
     ) -> None:
-        self._variables, self._things = variables, things
+        self._variables, self._things = (
+            variables,
+            [it for it in things if not isinstance(it, _NEVER_TIED)],
+        )
         self._declared, self._inside = declared, inside
 
     def function(self, name: str) -> Any:
@@ -110,14 +117,23 @@ def _follow(path: str, variables: dict[str, Any]) -> Any:
         if (text := ast.unparse(node)) in variables:
             return variables[text]
         holder = evaluate(node.value)
+        if _leads_to_code(holder) or getattr(node, "attr", "").endswith("__"):
+            raise LookupError(path)
         if isinstance(node, ast.Attribute):
             return getattr(holder, node.attr)
         # In the data of xarray, this key stands for the data itself.
         return holder if (key := ast.literal_eval(node.slice)) is None else holder[key]
 
     with suppress(AttributeError, LookupError, SyntaxError, TypeError, ValueError):
-        return evaluate(ast.parse(path, mode="eval").body)
+        found = evaluate(ast.parse(path, mode="eval").body)
+        return None if isinstance(found, _NEVER_TIED) else found
     return None
+
+
+def _leads_to_code(holder: Any) -> bool:
+    """Whether a forged path could go on from here to any function. No tie was saved by such a path."""
+    is_installed = isinstance(holder, ModuleType) and not is_users(holder)
+    return is_installed or isinstance(holder, FrameType)
 
 
 def _fingerprint(thing: Any) -> bytes:

@@ -4,20 +4,20 @@ import copyreg
 import io
 import pickle
 import sys
-from types import MethodType
+from types import BuiltinFunctionType, MethodType
 from typing import Any
 
 import numpy as np
 
 from stencil._capture import restoring
 from stencil._capture.descriptions import ATOMS, namespace
-from stencil._capture.introspect import is_plain, root, slots
+from stencil._capture.introspect import CODE, is_plain, root, slots
 from stencil._capture.origin import is_users_class
 from stencil._capture.table import Table, show
 from stencil._driver.core import JobCore
 from stencil._shipping import subclasses
 from stencil._shipping.reach import Call
-from stencil._state import iterators, keys, legacy, saved_code, trial
+from stencil._state import iterators, keys, legacy, saved_code, strangers, trial
 from stencil._state.arrays import Arrays
 from stencil._state.constants import Constants, has_identity
 from stencil._state.declared import Declared
@@ -207,24 +207,30 @@ class Unpickler(pickle.Unpickler):
         """As `Pickler.handles`. A trial is given those, since it cannot talk to the job."""
         self.has_code = False
         """Whether the pickle holds compiled code."""
+        self.gate: strangers.Gate | None = None
+        """What the names in a stranger's pickle must pass."""
 
     def find_class(self, module: str, name: str) -> Any:
         """The class or function that a pickle names."""
         self.has_code |= module in saved_code.MODULES
+        find = self.gate.find if self.gate else super().find_class
         if module == "stencil.state" and isinstance(self._tied, legacy.Reader):
-            return self._tied.function(name) or super().find_class(module, name)
-        return super().find_class(module, name)
+            return self._tied.function(name) or find(module, name)
+        return find(module, name)
 
     def persistent_load(self, reference: Any) -> Any:
         """This driver's object for a reference."""
         kind, key, *more = reference
         native = self._job._native
         if kind == _CONSTANT:
-            return self._constants.own(key, *more) if more else key
+            loads = self.gate.loads if self.gate else pickle.loads
+            return self._constants.own(key, loads(more[0])) if more else key
         if kind in ("value", "variable") and (kind, key) in self.handles:
             return self.handles[kind, key]
         match kind:
             case "attribute":
+                if self.gate and id(getattr(key, more[0])) not in self._declared.parts():
+                    raise strangers.refusal(f"takes `{more[0]}` from a `{type(key).__name__}`")
                 return getattr(key, more[0])
             case "value" | "power":
                 # Exports from before workers had booleans mark them here.
@@ -241,4 +247,7 @@ class Unpickler(pickle.Unpickler):
             case "field" | "declared":
                 what = f"the field `{key}`" if kind == "field" else f"`{key}`, a {more[0]}"
                 raise BadInput(f"the saved state holds {what}; declare that before the loop")
-        return self._tied[key] if isinstance(self._tied, dict) else self._tied.resolve(*reference)
+        tied = self._tied[key] if isinstance(self._tied, dict) else self._tied.resolve(*reference)
+        if self.gate and isinstance(tied, (*CODE, BuiltinFunctionType)):
+            raise strangers.refusal(f"refers to {tied!r}")
+        return tied

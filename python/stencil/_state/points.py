@@ -21,6 +21,8 @@ from stencil._state import (
     order,
     references,
     saved_code,
+    signatures,
+    strangers,
     ties,
     trial,
 )
@@ -88,6 +90,7 @@ class Codec:
         self._inputs, self._code = edits.describe([loop, *named]), saved_code.ScriptsCode(named)
         self._loose, self._generators = around.variables.loose(), _global_generators()
         self._digests: dict[int, bytes] = {}
+        self._first_names: set[strangers.Name] = set()
         self.is_lenient = False
         """Whether the job began under a version that withheld a point where this one refuses."""
 
@@ -116,8 +119,14 @@ class Codec:
         variables = dict(around.variables.others()) | around.roots()
         tied: dict[int, Any] | legacy.Reader
         saved: dict[str, Any] = {}
+        gate = (
+            strangers.Gate(self._first_names)
+            if strangers.is_strangers(data, self._job._native)
+            else None
+        )
+        loads = gate.loads if gate else pickle.loads
         if data.startswith(_MARK):
-            saved, data = pickle.loads(data[len(_MARK) :])
+            saved, data = loads(data[len(_MARK) :])
             if saved.get("keeps a hash") and sys.flags.hash_randomization:
                 raise Refused(f"the saved state holds hashes of strings; {kept_hashes.REMEDY}")
             order.check_names(saved["names"], table)
@@ -134,7 +143,10 @@ class Codec:
         unpickler = Unpickler(
             data, scalars, self._job, self._declared, self._code, self._constants, tied
         )
+        unpickler.gate = gate
         saved |= unpickler.load()
+        if gate:
+            gate.check_files(saved)
         self.is_lenient = isinstance(tied, legacy.Reader) or saved.get("is lenient", False)
         paths, declared = saved.get("paths", {}), around.describer.declared
         order.check_paths(paths, table, declared)
@@ -150,11 +162,13 @@ class Codec:
         self._restore_loose(saved.get("loose", {}))
         named = [(f"state.{name}", it) for name, it in vars(self._state).items()]
         if unpickler.has_code and (saved_code.MARK in saved or not self._code.renew(named)):
+            if gate:
+                raise strangers.refusal("holds a compiled library")
             print(saved_code.NOTICE, file=sys.stderr)
         if isinstance(tied, legacy.Reader) and levels.is_notice_due:
             print(levels.NOTICE, file=sys.stderr)
         if saved["generators"] is not None:
-            python, numpy = pickle.loads(saved["generators"])
+            python, numpy = loads(saved["generators"])
             random.setstate(python)
             np.random.set_state(numpy)
         return saved
@@ -242,6 +256,8 @@ class Codec:
             pickler.dump({"variables": {**vars(self._state)}} | self._declared.save() | last)
         except (pickle.PicklingError, TypeError, AttributeError) as error:
             raise BadInput(f"the state cannot be saved: {error}; keep plain data in it") from error
+        if not step:
+            self._first_names = strangers.names_of(pickler.pickled)
         pickler.arrays.check_lenders(pickler.copied.values())
         pickler.iterators.check(pickler.is_reachable)
         saved["keeps a hash"] = self._check_loading(pickler, table)
@@ -303,7 +319,7 @@ class Codec:
 
 
 def _packed(entries: dict[str, Any], state: bytes) -> bytes:
-    return _MARK + pickle.dumps((entries, state), PROTOCOL)
+    return signatures.signed(_MARK + pickle.dumps((entries, state), PROTOCOL))
 
 
 def _is_simple(thing: Any) -> bool:

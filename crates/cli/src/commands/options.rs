@@ -50,4 +50,7 @@ pub(crate) struct JobNumberArg {
     /// confirm that an export of commit c052d20 or earlier has its mask, coordinates and outputs
     #[arg(long)]
     pub same_script: bool,
+    /// Load all of an export's state although you did not make it. That may run any code
+    #[arg(long)]
+    pub trust_export: bool,
 }

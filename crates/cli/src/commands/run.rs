@@ -90,6 +90,7 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
     };
     python.envs(args.name.map(|name| ("STENCIL_JOB", name))).env_remove("STENCIL_JOB_NAMER");
     python.envs(args.driver.number.same_script.then_some(("STENCIL_SAME_SCRIPT", "1")));
+    python.envs(args.driver.number.trust_export.then_some(("STENCIL_TRUST_EXPORT", "1")));
     python.envs(
         args.driver.number.job_number.map(|number| ("STENCIL_JOB_NUMBER", number.to_string())),
     );

@@ -64,8 +64,12 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         let runner = ["stencil", "run", &file, "--name", &name, "--submitted-from", &here];
         let number = args.driver.number.job_number.map(|number| format!("--job-number={number}"));
         let same = args.driver.number.same_script.then(|| "--same-script".into());
-        let options =
-            number.into_iter().chain(same).chain(args.driver.cpu.word()).chain(["--".into()]);
+        let trust = args.driver.number.trust_export.then(|| "--trust-export".into());
+        let options = [number, same, trust]
+            .into_iter()
+            .flatten()
+            .chain(args.driver.cpu.word())
+            .chain(["--".into()]);
         driver.command.splice(..0, runner.map(String::from).into_iter().chain(options));
     } else if args.driver.cpu.word().is_some() {
         return Err(Error::bad_input("--cpu is for a script; give it to the command itself"));
