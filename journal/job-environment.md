@@ -77,4 +77,5 @@ Take two programs that copy their environment as they start, as a shell does. On
 same calls, so nothing that watches calls can tell them apart. The first must run, so the second runs too, and without `v` its answer is wrong.
 Running each with several made-up values would expose that one, but not a third, which prints 1 only if the hash of `T` is that of `v`. Only tracing
 the flow of data inside a program could. Under these two conditions, a program that computes with an inherited credential can be silently wrong.
+[Encrypting the log](bugs/inherited-secret.md) does not lift the first.
 Dropping the second condition would end it: require every secret for any program. Then each login with a token that the nodes lack is refused.

@@ -65,12 +65,12 @@ def later():
         random.Random(1).gauss, d.datetime(2000, 1, 1, tzinfo=d.UTC), d.timedelta(1),
         cftime.DatetimeNoLeap(1, 1, 1), frame, frame.set_index(["b", "c"]).a, times[0], pd.NaT,
         pd.Timedelta(1), pd.Period("2000"), pd.array([1, None]), pd.NA, pd.cut([1, 2], 2),
-        pd.Series([1]), xr.Dataset({"h": ("t", [1, 2])}, {"t": dates}), xr.DataArray([1], {"x": [3]}),
+        xr.Dataset({"h": ("t", [1, 2])}, {"t": dates}), xr.DataArray([1], {"x": [3]}),
         scipy.sparse.eye_array(2).tocsr(), c.deque([1], 2), c.defaultdict(list), c.Counter("aa"),
         array.array("d", [1]), decimal.Decimal(1), fractions.Fraction(1, 3), pathlib.Path("a"),
-        re.compile("a"), uuid.UUID(int=1), types.SimpleNamespace(a=1j), iter([1]), range(2), math.sin,
+        re.compile("a"), uuid.UUID(int=1), types.SimpleNamespace(a=1j), iter([1]),
         Tide(1), Tide(2).rise, Tide.Phase.EBB, Pair(1, 2), functools.partial(scheme, 1),
-        operator.add, ValueError("a"), textwrap.TextWrapper(),
+        operator.add, range(2), math.sin, pd.Series([1]), ValueError("a"), textwrap.TextWrapper(),
     ]
 show = lambda it: re.sub("0x[0-9a-fA-F]+", "", repr(it))
 """

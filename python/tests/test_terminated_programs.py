@@ -1,4 +1,4 @@
-"""A node starts with SIGTERM ignored, as under Slurm. Only Slurm's own leaves its programs alone."""
+"""A node starts with SIGTERM ignored, as under Slurm. Its programs ignore only Slurm's own."""
 
 import os
 import signal

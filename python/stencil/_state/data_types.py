@@ -39,10 +39,11 @@ _NAMES = {
     "dateutil": "relativedelta tzoffset tzutc weekday",
     "jax": "_reconstruct_array",
     "numpy": "Generator MaskedArray MaskedConstant RandomState SeedSequence __bit_generator_ctor "
-    "__generator_ctor __pyx_unpickle_SeedSequence __randomstate_ctor _convert_to_stringdtype_kwargs "
-    "_frombuffer _mareconstruct _reconstruct array matrix max mean median min ndarray ones poly1d "
-    "recarray scalar std sum var zeros asarray average broadcast_to clip copy cumsum diff dot empty "
-    "full gradient interp nanmax nanmean nanmin nansum norm percentile prod quantile roll where",
+    "__generator_ctor __pyx_unpickle_SeedSequence __randomstate_ctor "
+    "_convert_to_stringdtype_kwargs _frombuffer _mareconstruct _reconstruct array asarray average "
+    "broadcast_to clip copy cumsum diff dot empty full gradient interp matrix max mean median min "
+    "nanmax nanmean nanmin nansum ndarray norm ones percentile poly1d prod quantile recarray roll "
+    "scalar std sum var where zeros",
     "pandas": "BlockManager BlockPlacement DataFrame Interval NA Period Series SingleBlockManager "
     "_nat_unpickle __nat_unpickle _new_DatetimeIndex _new_Index _new_IntervalIndex "
     "_new_PeriodIndex _timedelta_unpickle _unpickle_block _unpickle_timestamp "

@@ -131,7 +131,7 @@ def _follow(path: str, variables: dict[str, Any]) -> Any:
 
 
 def _leads_to_code(holder: Any) -> bool:
-    """Whether a forged path could go on from here to any function. No tie was saved by such a path."""
+    """Whether a forged path could go on from here to any function. No tie has such a path."""
     is_installed = isinstance(holder, ModuleType) and not is_users(holder)
     return is_installed or isinstance(holder, FrameType)
 

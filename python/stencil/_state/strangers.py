@@ -29,6 +29,7 @@ Name = tuple[str, str]
 """A module, and a qualified name in it."""
 
 _WITH_HARMLESS_METHODS = list, dict, set, deque, random.Random
+_HARMLESS_METHODS = ("builtins", "__next__"), ("numpy", "setflags"), ("zoneinfo", "_unpickle")
 _CODE_SUFFIXES = ".py", ".pyc", ".pth", ".so"
 
 
@@ -91,7 +92,7 @@ class Gate:
 
     @files.unobserved()
     def check_files(self, saved: dict[str, Any]) -> None:
-        """Refuses a point that would write anything but new data, or files that the set-up resets."""
+        """Refuses a point that would write anything but new data, or what the set-up resets."""
         packed = saved.get("own folder")
         own = [*self.loads(zlib.decompress(packed))] if packed else []
         home = os.environ.get("STENCIL_SCRIPT_HOME", "")
@@ -113,13 +114,13 @@ class Gate:
         held += [(k, it[0]) for k, it in saved.get("loop's files", {}).get("written", {}).items()]
         paths = [(PurePath(saved.get("folder", ""), name), it) for name, it in own + held]
         links = {path for path, it in paths if isinstance(it, str)}
-        for path, _ in paths:
-            if ".." in path.parts or not links.isdisjoint(path.parents):
-                raise refusal(f"would write `{path}`")
+        for place, _ in paths:
+            if ".." in place.parts or not links.isdisjoint(place.parents):
+                raise refusal(f"would write `{place}`")
 
 
 class _BareLibrary:
-    """Makes one without reading a file. Earlier releases saved them, and they get the script's code."""
+    """Makes one without reading a file. Those of earlier releases get the script's code."""
 
     def __new__(cls) -> Any:
         return Library.__new__(Library)
@@ -136,7 +137,7 @@ def _member(owner: Any, name: str) -> Any:
     """Stands for `getattr`, by which pickle saves methods. With that, any code is within reach."""
     kind = owner if isinstance(owner, type) else type(owner)
     is_harmless = kind in (*_WITH_HARMLESS_METHODS, np.random.Generator, np.random.RandomState)
-    is_listed = (kind.__module__, name) in (("zoneinfo", "_unpickle"), ("numpy", "setflags"))
+    is_listed = (kind.__module__, name) in _HARMLESS_METHODS
     if type(name) is str and (is_listed or (is_harmless and not name.startswith("_"))):
         return getattr(owner, name)
     defined = getattr(kind, name, None)
