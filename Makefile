@@ -26,7 +26,7 @@ stages = $(MAKE) --no-print-directory --jobs $(call share,$(1)) --output-sync=re
 .PHONY: system-tools faketime g++ gdb gfortran strace network-tools mpi ncdump chromium toolchain room \
 	debug-build python other-pythons wheel docs audit clean demo formats fuzz lint lint-python \
 	test test-quick test-wheel test-rust test-sim \
-	test-planted test-known-issues test-root test-slurm test-python test-python-faults test-other-pythons test-dashboard
+	test-planted test-known-issues test-root test-as-user test-slurm test-python test-python-faults test-other-pythons test-dashboard
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
 demo: toolchain
@@ -201,6 +201,13 @@ test-known-issues: python debug-build network-tools faketime
 # Acts as a second account, so it needs root.
 test-root: python
 	.venv/bin/python $(call pytest,8) python/root_tests
+
+# Root may do anything to a file, so the tests of MPI, files and output run again without that right.
+USER_TESTS := $(addprefix mpi_,jobs processes resumes) modes_of_files netcdf_output output rollback_of_files task_files
+test-as-user: python gdb mpi ncdump strace
+	home=$$(mktemp -d) && trap 'rm -rf "$$home"' EXIT && chown 65534 "$$home" && \
+	HOME=$$home TMPDIR=$$home XDG_CACHE_HOME=$$home/.cache testing/as-account.sh 65534 $(CURDIR)/.venv/bin/python \
+		$(call pytest,8) -p no:cacheprovider $(USER_TESTS:%=python/tests/test_%.py)
 
 # Needs root, and installs Debian's Slurm. So it is not part of `test`.
 test-slurm: python

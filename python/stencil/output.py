@@ -11,9 +11,11 @@ from __future__ import annotations
 
 import json
 import math
+import os
 import sys
 import threading
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from functools import cache, partial
 from pathlib import Path
 from typing import Any
@@ -449,4 +451,12 @@ def _newcomer(job: JobCore, overwrite: bool) -> Newcomer:
         is_repeated,
         native.confirm_driver,
         is_skipped and native.is_before_exported_loop(),
+        _other_accounts(job),
     )
+
+
+def _other_accounts(job: JobCore) -> set[int]:
+    # A job outlasts an outage of every controller, and this question does not.
+    with suppress(Error):
+        return job._cluster.accounts() - {os.geteuid()} if job._cluster else set()
+    return set()

@@ -154,7 +154,7 @@ impl KernelLoader for Loader {
 
     fn begin_attempt(&self, attempt: u32, undoing: &Undoing, umask: Option<&Umask>) {
         // A worker has one job at a time, whose hosts and programs inherit this.
-        rustix::process::umask(stencil_paths::umask::on_behalf_of(umask).into());
+        stencil_paths::umask::adopt(umask);
         self.files.begin_attempt(attempt, undoing);
     }
 

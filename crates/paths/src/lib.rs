@@ -7,6 +7,7 @@
 //! Start a process with [`preload`]. It notes nothing until it calls [`Observer::observe_process`]
 //! or [`Observer::observe_thread`]. The programs that it then starts report to the same observer.
 
+pub mod access_lists;
 mod exemptions;
 #[cfg(any(test, fuzzing))]
 #[path = "tests/fuzzing.rs"]

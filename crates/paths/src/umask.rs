@@ -1,12 +1,19 @@
 //! The umask under which the cluster's processes make a user's files.
 
-use std::sync::LazyLock;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::{LazyLock, Mutex};
 
 use rustix::process::{getegid, geteuid, getgroups};
 use stencil_model::files::Umask;
 
+use crate::access_lists;
+
 /// The one that this process had before it first worked for a user.
 static FIRST: LazyLock<u32> = LazyLock::new(current);
+
+/// That of the user for whom this whole process now works.
+static ADOPTED: Mutex<Option<Umask>> = Mutex::new(None);
 
 /// The system call would show it only by changing it, under the other threads.
 fn current() -> u32 {
@@ -35,4 +42,27 @@ pub fn on_behalf_of(umask: Option<&Umask>) -> u32 {
         Some(it) if it.groups.contains(&getegid().as_raw()) => first | (it.bits & 0o007),
         _ => first,
     }
+}
+
+/// Has this process make all its files [on behalf of](on_behalf_of) that user.
+pub fn adopt(umask: Option<&Umask>) {
+    rustix::process::umask(on_behalf_of(umask).into());
+    _ = ADOPTED.lock().map(|mut it| *it = umask.cloned());
+}
+
+/// The last that was given to [`adopt`].
+pub fn adopted() -> Option<Umask> {
+    ADOPTED.lock().ok()?.clone()
+}
+
+/// Shuts others out of a file of ours as that user's umask would, where a mode alone would shut out
+/// the user too. Returns whether it did. A file system with no access lists leaves it as it was.
+pub fn hand_over(path: &Path, umask: Option<&Umask>) -> bool {
+    let Some(user) = umask.filter(|it| it.bits & 0o007 & !on_behalf_of(umask) != 0) else {
+        return false;
+    };
+    let own = path.symlink_metadata().ok().filter(|it| it.uid() == geteuid().as_raw());
+    own.is_some_and(|it| {
+        access_lists::admit(path, user.user, it.mode() >> 6 & 7, user.bits).is_ok()
+    })
 }

@@ -70,6 +70,8 @@ pub struct Hello {
     pub store: SocketAddr,
     /// Its process id.
     pub pid: u32,
+    /// The number of its account.
+    pub account: Option<u32>,
     /// Its folder.
     pub data_dir: String,
     /// Which nodes have used its store's folder.

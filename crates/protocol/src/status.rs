@@ -119,6 +119,9 @@ pub struct Process {
     pub machine: MachineName,
     /// Its process id there.
     pub pid: u32,
+    /// The number of its account there.
+    #[serde(default)]
+    pub account: Option<u32>,
     /// Its folder there; for a worker, its node's.
     pub data_dir: String,
     /// Whether it is the controller that leads.

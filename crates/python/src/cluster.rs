@@ -1,5 +1,6 @@
 //! Clusters, running or temporary.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::path::PathBuf;
@@ -9,6 +10,7 @@ use pyo3::prelude::*;
 use stencil_cli::{Shape, TemporaryCluster};
 use stencil_client::protocol::client::JobSpec;
 use stencil_client::protocol::status::JobState;
+use stencil_client::protocol::status::Role;
 use stencil_client::{self as client, Key, job_spec};
 use stencil_model::{Failure, Iteration};
 
@@ -71,6 +73,15 @@ impl Cluster {
         })?;
         let newest = jobs.into_iter().filter(|it| it.name == name).max_by_key(|it| it.id);
         Ok(newest.is_some_and(|it| matches!(it.state, JobState::Ended(_))))
+    }
+
+    /// The accounts of its nodes. While none is up, the controllers' stand for them.
+    fn accounts(&self) -> PyResult<BTreeSet<u32>> {
+        let mut processes = blocking(|| self.cluster.status())?.processes;
+        if processes.iter().any(|it| it.role == Role::Node) {
+            processes.retain(|it| it.role == Role::Node);
+        }
+        Ok(processes.iter().filter_map(|it| it.account).collect())
     }
 
     fn id(&self) -> &str {

@@ -1,6 +1,7 @@
 //! `stencil._native`, the native half of the Python package. Users see only the Python half.
 #![cfg(feature = "extension")]
 
+mod access_lists;
 mod aside;
 mod check;
 mod cluster;
@@ -43,6 +44,8 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<cluster::Cluster>()?;
     module.add_class::<zarr::ZarrArray>()?;
     module.add_function(wrap_pyfunction!(zarr::zarr_group, module)?)?;
+    module.add_function(wrap_pyfunction!(access_lists::admit_account, module)?)?;
+    module.add_function(wrap_pyfunction!(access_lists::pass_on_permissions, module)?)?;
     module.add_function(wrap_pyfunction!(export::choose_export, module)?)?;
     module.add_function(wrap_pyfunction!(export::check_export, module)?)?;
     module.add_function(wrap_pyfunction!(partition::partition_graph, module)?)?;

@@ -225,6 +225,8 @@ class Newcomer:
     """Asks the cluster, and raises an error unless this driver still has its job."""
     skips_set_up: bool = False
     """Whether it is in the set-up of a resumed job, whose writes are from before the export."""
+    accounts: Collection[int] = ()
+    """Those of its workers, other than its own."""
 
     @property
     def is_in_own_record(self) -> bool:

@@ -36,7 +36,15 @@ from stencil._io.manifest import (
     layout_digest,
 )
 from stencil._io.ownership import Claim, Staged
-from stencil._io.workspace import CHANGING, PREFIX, STAMP, Checksums, deposit_name, workspaces
+from stencil._io.workspace import (
+    CHANGING,
+    PREFIX,
+    STAMP,
+    Checksums,
+    deposit_name,
+    share,
+    workspaces,
+)
 from stencil._native import zarr_group
 from stencil._shipping.files import unobserved
 from stencil.errors import BadInput, Error
@@ -284,6 +292,8 @@ class Store:
             self._newcomer.confirm()
             for folder in earlier:
                 revoke(folder)
+            if self._newcomer.accounts:
+                share(self._root / self.workspace, self._newcomer.accounts)
             self._drafts = Drafts(self._root, self.workspace)
             is_alone = all_drafts(self._root) == [self._drafts.folder]
             if is_alone and read_file(self._root / "zarr.json") == root:

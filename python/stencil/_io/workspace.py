@@ -2,11 +2,15 @@
 
 from __future__ import annotations
 
+import os
 import secrets
+from collections.abc import Collection
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import quote
 
+from stencil import _native
 from stencil._io.disk import listing, read_file, replace_file
 
 STAMP = "stamp"
@@ -37,6 +41,21 @@ class Checksums(NamedTuple):
 def workspaces(root: Path) -> list[Path]:
     """Those that any job has made in a store."""
     return [root / "time" / name for name in listing(root / "time") if name.startswith(PREFIX)]
+
+
+def share(workspace: Path, accounts: Collection[int]) -> None:
+    """Makes a workspace in which other accounts can leave files, which then follow our umask.
+
+    On a file system with no access lists, they need a group in common with us.
+    """
+    around = {*workspace.parents[:2], *(it for it in workspace.parents if not it.exists())}
+    workspace.mkdir(parents=True, exist_ok=True)
+    with suppress(OSError):
+        _native.pass_on_permissions(workspace)
+        for account in accounts:
+            _native.admit_account(workspace, account, os.R_OK | os.W_OK | os.X_OK)
+            for folder in around:
+                _native.admit_account(folder, account, os.X_OK)
 
 
 def deposit(workspace: Path, tenure: int, record: int, key: str, content: bytes) -> None:

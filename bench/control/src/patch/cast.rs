@@ -37,6 +37,7 @@ pub fn node(numbers: Range<u32>) -> FromNode {
         incarnation: first.incarnation,
         store: first.address,
         pid: 0,
+        account: None,
         data_dir: String::new(),
         marks: Default::default(),
         workers: numbers.map(worker).map(process).collect(),

@@ -6,13 +6,22 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use stencil_durable::Draft;
+use stencil_model::files::Umask;
+use stencil_paths::{access_lists, umask};
+
+/// Makes an export's own folder for that user.
+pub(super) fn make_own_folder(folder: &Path, user: Option<&Umask>) -> io::Result<()> {
+    make_folders(folder, Some(umask::on_behalf_of(user)))?;
+    if umask::hand_over(folder, user) { access_lists::pass_on(folder) } else { Ok(()) }
+}
 
 /// Makes a folder and those around it that are missing. With no `umask`, each is like its parent.
 pub(super) fn make_folders(folder: &Path, umask: Option<u32>) -> io::Result<()> {
     let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
     make_folders(parent, umask)?;
     let mode = match umask {
-        _ if has_default_acl(parent) => None,
+        // Such a list takes the place of any umask.
+        _ if access_lists::is_passed_on(parent) => None,
         Some(bits) => Some(0o777 & !bits),
         None => Some(0o777 & parent.metadata()?.mode()),
     };
@@ -31,9 +40,4 @@ pub(super) fn make_folders(folder: &Path, umask: Option<u32>) -> io::Result<()> 
 pub(super) fn draft(path: &Path) -> io::Result<Draft> {
     let mode = 0o666 & path.parent().unwrap_or(path).metadata()?.mode();
     Draft::new(path, mode).inspect(|it| _ = it.file().set_permissions(Permissions::from_mode(mode)))
-}
-
-/// Such a list takes the place of any umask.
-fn has_default_acl(folder: &Path) -> bool {
-    rustix::fs::getxattr(folder, "system.posix_acl_default", &mut [0_u8; 0]).is_ok_and(|it| it > 0)
 }

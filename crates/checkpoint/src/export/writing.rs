@@ -48,9 +48,7 @@ fn run<D: Disk>(store: &Store<D>, id: &StoreRequestId, store_request: &StoreRequ
             tidy(folder, &folders::read_contents(folder, description)?.description)
         }
         _ if is_sealed(folder)? => Ok(()),
-        StoreRequest::Draft(contents, umask) => {
-            draft(folder, contents, stencil_paths::umask::on_behalf_of(umask.as_ref()))
-        }
+        StoreRequest::Draft(contents, umask) => draft(folder, contents, umask.as_ref()),
         StoreRequest::ExportPieces(pack, partitions) => with_array(folder, pack.field, |array| {
             let geometry = array.geometry_with(&vec![0; array.partitions.len()])?;
             for &partition in partitions {
@@ -84,11 +82,15 @@ fn with_array(folder: &Path, field: FieldId, work: impl FnOnce(Array) -> Result<
     work(Array::new(folder, &description, field.index()))
 }
 
-fn draft(folder: &Path, contents: &Contents, umask: u32) -> Result<()> {
+fn draft(
+    folder: &Path,
+    contents: &Contents,
+    umask: Option<&stencil_model::files::Umask>,
+) -> Result<()> {
     let create = |path: &Path| make_folders(path, None).map_err(|why| unusable(path, why));
     // What earlier tries have left may be all that fills the disk.
     remove_earlier(folder, &contents.description, folders::remove_unfinished);
-    make_folders(folder, Some(umask)).map_err(|why| unusable(folder, why))?;
+    super::modes::make_own_folder(folder, umask).map_err(|why| unusable(folder, why))?;
     create(&folder.join("stencil"))?;
     for array in arrays(folder, &contents.description) {
         let is_staged = Array::needs_assembly(array.field);

@@ -59,6 +59,7 @@ impl World {
             incarnation: Incarnation(0),
             store: address(number),
             pid: 0,
+            account: None,
             data_dir: String::new(),
             marks: Default::default(),
             workers: Vec::new(),

@@ -112,6 +112,7 @@ pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), Serv
     let process = Process {
         machine: machine.clone(),
         pid: std::process::id(),
+        account: dir.metadata().ok().as_ref().map(std::os::unix::fs::MetadataExt::uid),
         data_dir: dir.display().to_string(),
         address: advertise.clone(),
         domain,

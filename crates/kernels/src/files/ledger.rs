@@ -418,6 +418,9 @@ impl Ledger {
                 continue;
             }
             let has_other_name = is_new || entry.effect == Effect::Replaced;
+            if has_other_name || entry.effect >= Effect::Appended {
+                stencil_paths::umask::hand_over(path, stencil_paths::umask::adopted().as_ref());
+            }
             if has_other_name || entry.effect >= Effect::Appended || entry.is_adjusted {
                 changed.extend(path.ancestors().take(1 + usize::from(has_other_name)));
             }

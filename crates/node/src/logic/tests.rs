@@ -20,6 +20,7 @@ impl Rig {
                 incarnation: Incarnation(100),
                 store: "127.0.0.1:1".parse().unwrap(),
                 pid: 1,
+                account: None,
                 data_dir: String::new(),
                 marks: Default::default(),
                 workers: Vec::new(),

@@ -95,6 +95,7 @@ pub async fn serve(
         incarnation,
         store: SocketAddr::new(config.advertise, store.local_addr().port()),
         pid: std::process::id(),
+        account: Some(rustix::process::geteuid().as_raw()),
         data_dir: config.data_dir.display().to_string(),
         marks,
         workers: Vec::new(),

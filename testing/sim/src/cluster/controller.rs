@@ -35,6 +35,7 @@ pub(crate) fn new_controller(host: Host, pid: Pid) -> Controller {
         role: status::Role::Controller,
         machine: host.machine_name(),
         pid: pid.0,
+        account: None,
         data_dir: String::new(),
         leader: false,
         address: host.controller_address(),

@@ -40,6 +40,7 @@ impl World {
             incarnation: Incarnation(self.dice.any()),
             store: address,
             pid: pid.0,
+            account: None,
             data_dir: String::new(),
             marks: Default::default(),
             workers: Vec::new(),

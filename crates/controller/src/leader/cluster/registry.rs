@@ -39,6 +39,7 @@ pub struct Node {
     pub store: SocketAddr,
     pub pid: u32,
     pub data_dir: String,
+    pub account: Option<u32>,
     pub marks: FolderMarks,
     pub workers: Vec<WorkerProcess>,
     /// The jobs whose drivers it runs, or was told to.
@@ -90,6 +91,7 @@ impl Registry {
             store: hello.store,
             pid: hello.pid,
             data_dir: hello.data_dir,
+            account: hello.account,
             marks: hello.marks,
             workers: hello.workers,
             drivers: hello.drivers.into_iter().collect(),

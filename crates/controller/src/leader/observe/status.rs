@@ -44,6 +44,7 @@ impl Leader {
                 role: Role::Node,
                 machine: machine.clone(),
                 pid: node.pid,
+                account: node.account,
                 data_dir: node.data_dir.clone(),
                 address: node.store.to_string(),
                 domain: node.domain.clone(),
