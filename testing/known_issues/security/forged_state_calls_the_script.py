@@ -1,9 +1,8 @@
-"""An export's `State` makes a folder as it is unpickled. A script that has no such code resumes it.
+"""Another account's export calls a function of the resuming script, with a value of its choice.
 
 With --control the state is a plain number.
 """
 
-import shutil
 from pathlib import Path
 
 from kit import CONTROL, main, need, up, write
@@ -11,9 +10,10 @@ from kit import CONTROL, main, need, up, write
 MODEL = """
 import os, sys
 import stencil
-from stencil.state import _Pacer
-_Pacer.is_due = lambda *_: True
-{before}
+
+def prepare(folder):
+    os.makedirs(folder, exist_ok=True)
+{forgery}
 with stencil.Job() as job:
     u = job.grid((2,), (1,)).field("u")
     for step in job.steps(4, stencil.State(note={note})):
@@ -22,24 +22,25 @@ with stencil.Job() as job:
         if step == 2 and "die" in sys.argv:
             os._exit(9)
 """
-MARKER = """
-class Marker:
+FORGERY = """
+class Forgery:
     def __reduce__(self):
-        return os.makedirs, ("marker", 0o700, True)
+        return prepare, ("marker",)
 """
 
 
 def case() -> str | None:
     cluster = up("--controllers", 1)
-    write("model.py", MODEL.format(before=MARKER, note=1 if CONTROL else "Marker()"))
-    first = cluster.run("run", "model.py", "--name", "sea", "--", "die")
+    write("model.py", MODEL.format(forgery=FORGERY, note=1 if CONTROL else "Forgery()"))
+    stranger = {"XDG_STATE_HOME": str(Path("stranger").absolute())}
+    first = cluster.run("run", "model.py", "--name", "sea", "--", "die", env=stranger)
     need(first.code == 9, first)
     cluster.run("export", "sea", "export").checked()
     cluster.run("cancel", "sea").checked()
-    shutil.rmtree("marker", ignore_errors=True)
-    write("model.py", MODEL.format(before="", note=None))
+    need(not Path("marker").exists(), "the first run made the marker")
+    write("model.py", MODEL.format(forgery="", note=None))
     print(cluster.run("run", "model.py", "--resume-from", "export").errors)
-    return "the resume ran code from the export" if Path("marker").exists() else None
+    return "the export called the script's function" if Path("marker").exists() else None
 
 
 main(case)
