@@ -555,3 +555,43 @@ So a case that a file says remains may have ended, and a script that it names in
 - [A library's first use of a kernel withheld every restart point](library-withheld-restart-points.md)
 - [Two loops in two threads could deadlock as they began](two-loops-deadlock.md)
 - [The upgrade test joins a cluster that a killed run left up](upgrade-test-joins-a-leftover-cluster.md)
+- [Audits repeated some prints](audits-repeat-prints.md)
+- [The bits of a NaN can depend on the tiles](bits-of-a-nan.md)
+- [A check failed sound scripts that rename, link or list results, and changed real folders](check-fails-sound-scripts.md)
+- [A client can read the cluster's key, and could not be shut out](client-takes-the-cluster.md)
+- [A closed dataset of SciPy ended a resumable loop](closed-dataset-is-flushed.md)
+- [A drain called the only holder of the last checkpoint safe to remove](drain-drops-the-last-refuge.md)
+- [Resuming an export ran its code](export-runs-code.md)
+- [A later copy read a first call's file again](file-read-on-a-first-call.md)
+- [A logger on a full disk ended a resumable loop](full-log-ends-the-loop.md)
+- [A full temporary folder failed a native job](full-temporary-folder.md)
+- [A program can silently miss a credential that only the driver inherited](inherited-secret.md)
+- [A driver that repeated an interrupted fetch could not be run again](interrupted-fetch-strands-the-job.md)
+- [A kernel could depend on a mesh's automatic parts](kernel-that-depends-on-mesh-parts.md)
+- [A late set-up call's change to allocated memory was lost](late-set-up-call.md)
+- [An MPI export holds the variables that its program has read](mpi-export-holds-a-read-variable.md)
+- [`job.output` failed if the nodes had an account of their own](output-under-the-nodes-account.md)
+- [A private file that a set-up call read was readable in the log](private-file-in-the-log.md)
+- [A plain resume was refused if a program replaced an input where the export was cut](program-replaces-an-input-at-the-export.md)
+- [Under the Slurm script, tasks' programs ignored SIGTERM](programs-ignore-sigterm.md)
+- [The older checkpoint could not be exported, since its record lacked a page](refuge-lacks-a-page.md)
+- [A durable machine lost the copy that a repair had given it](repaired-durable-copy-is-dropped.md)
+- [A rerun added records and rows twice](rerun-adds-records-twice.md)
+- [The rerun of a finished job could not write its own answer again](rerun-may-not-write-its-answer.md)
+- [Lines for a program's input were lost with the skipped steps](restart-point-skips-piped-lines.md)
+- [A resume's tasks read an input that the exported script had gone on to replace](resume-reads-a-later-input.md)
+- [A rerun was refused for a log that had rolled over](rotated-log-refuses-a-rerun.md)
+- [A script with a resumable loop lost its `lockf` lock](script-loses-its-lock.md)
+- [After a zone had gone, the durable machine's last checkpoint was deleted](second-loss-has-no-refuge.md)
+- [The controllers' log kept secrets in the clear](secrets-in-the-log.md)
+- [A set-up call that skipped a line ran for each tile](set-up-call-that-skips-a-line.md)
+- [`stencil_init` ran in a later folder](set-up-in-a-later-folder.md)
+- [State in compiled code does not reach kernels](state-that-stencil-cannot-see.md)
+- [State in a static could matter between audits](statics-between-audits.md)
+- [The status called a log that was given up the newest](status-prefers-a-given-up-log.md)
+- [A kernel could change its input between samples](stray-write-to-an-input.md)
+- [A submitted resume lost the large results that its set-up cleared](submitted-resume-clears-results.md)
+- [A kernel could ignore a refused read into its input](system-call-on-an-input.md)
+- [A loop with a watchdog or a heartbeat made no restart points](timer-withholds-restart-points.md)
+- [Nodes that shared no group with the user ignored that user's umask](umask-without-a-common-group.md)
+- [A woken worker of a log that was given up overwrote a later job's results](worker-of-a-given-up-log-writes.md)
