@@ -595,3 +595,4 @@ So a case that a file says remains may have ended, and a script that it names in
 - [A loop with a watchdog or a heartbeat made no restart points](timer-withholds-restart-points.md)
 - [Nodes that shared no group with the user ignored that user's umask](umask-without-a-common-group.md)
 - [A woken worker of a log that was given up overwrote a later job's results](worker-of-a-given-up-log-writes.md)
+- [A job that used NetCDF was refused after an upgrade](packages-place-refuses-a-rerun.md)

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import sysconfig
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -238,7 +239,17 @@ def test_it_may_drop_one(runs: Runs) -> None:
     runs.check("a.zarr", range(10, 61, 10))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="importing netCDF4 sets the variable")
+def test_a_rerun_may_have_its_packages_elsewhere(
+    runs: Runs, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.delenv("HDF5_PLUGIN_PATH", raising=False)
+    runs(["a.nc"], 9, stop=25, is_declared=False)
+    (moved := runs.folder / "site-packages").symlink_to(sysconfig.get_path("platlib"))
+    monkeypatch.setenv("PYTHONPATH", str(moved))
+    runs(["a.nc"], is_declared=False)
+    runs.check("a.nc", range(10, 61, 10))
+
+
 def test_a_rerun_may_inherit_hdf5s_plugin_path(runs: Runs, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.delenv("HDF5_PLUGIN_PATH", raising=False)
     runs(["a.nc"], 9, stop=25, is_declared=False)

@@ -421,6 +421,14 @@ impl Job {
         Ok(code.filter(|it| it.starts_with(NOTE)).map(|it| it.to_vec()).collect())
     }
 
+    /// The pieces that have `word` near their start.
+    fn pieces_with(&self, word: &[u8]) -> PyResult<Vec<Vec<u8>>> {
+        let driver = self.driver()?;
+        let code = driver.job.structure().schema().code.values();
+        let has_it = |piece: &[u8]| piece.windows(word.len()).take(128).any(|it| it == word);
+        Ok(code.filter(|it| has_it(it)).map(|it| it.to_vec()).collect())
+    }
+
     fn discard(&self, hashes: Vec<[u8; 32]>) -> PyResult<()> {
         self.call(|job| job.discard(hashes.into_iter().map(CodeHash).collect()))
     }

@@ -1,5 +1,8 @@
 """Reads the images of Python kernels that commit 2c8e4fa logged, for workers to replay."""
 
+import importlib
+import os
+import pickle
 from collections.abc import Callable, MutableMapping
 from typing import Any, NoReturn
 
@@ -36,8 +39,22 @@ class Unpickler(restoring.Unpickler):
         if type(pid) is not tuple:
             return pid
         if type(pid[0]) is str:
-            _refuse("constants that it tells apart by their identity")
+            return self._identical(*pickle.loads(pid[1]), pid[3:])
         return pid[1:] if pid[0] == _TUPLE else super().persistent_load(pid)
+
+    def _identical(
+        self, serial: int, home: tuple[Any, ...], atom: Any, items: tuple[Any, ...]
+    ) -> Any:
+        """A constant that code compares by identity. Its `home` is a package that has it too."""
+        known = vars(self).setdefault("_identicals", {})
+        if serial not in known:
+            own = value = self.persistent_load(items) if items else atom
+            if home:
+                own = getattr(importlib.import_module(home[0]), home[1], None)
+                for index in (home[2:] and home[2]) or ():
+                    own = own[index]
+            known[serial] = own if repr(own) == repr(value) else value
+        return known[serial]
 
 
 class Body(Unpickler):
@@ -63,15 +80,15 @@ class Body(Unpickler):
 
 
 def environment(header: bytes, fetch: Callable[[bytes], bytes]) -> Environment:
-    """That of the kernel with this header. It ran with its node's variables."""
-    variables, _, libraries, extensions, *_ = Unpickler(header, fetch, {}).load()
-    if variables or extensions or dict(libraries).keys() - _HARMLESS_SETTINGS:
-        _refuse("the script's environment, settings or compiled modules")
+    """That of the kernel with this header. It ran with its node's variables, and those it named."""
+    named, is_whole, libraries, extensions, *_ = Unpickler(header, fetch, {}).load()
+    if is_whole or extensions or dict(libraries).keys() - _HARMLESS_SETTINGS:
+        _refuse("the script's whole environment, its settings or its compiled modules")
     with open("/proc/self/environ", "rb") as file:
         pairs = (it.partition(b"=") for it in file.read().split(b"\0"))
-    return Environment(
-        {name: value for name, sign, value in pairs if name and sign}, frozenset(), ()
-    )
+    values: dict[bytes, bytes | None] = {name: it for name, sign, it in pairs if name and sign}
+    values |= {os.fsencode(name): None if it is None else os.fsencode(it) for name, it in named}
+    return Environment(values, frozenset(), ())
 
 
 def _refuse(what: str) -> NoReturn:

@@ -16,13 +16,17 @@ from stencil import _native
 from stencil._capture import platform
 from stencil._capture.platform import BLAS, DISPATCH, PROCESSOR, Facts
 from stencil._capture.settings import ARGUMENTS, Environment, is_secret
+from stencil._capture.software import package_of
 from stencil._driver import venue
 from stencil.errors import Refused
 
 _FACTS = _native.NOTE + b"these facts:"
+_PLACE = "the place in "
 _FOLDER_AT_IMPORT = os.getcwd()
 _ARGUMENTS_AT_IMPORT = ascii((*map(os.path.basename, sys.argv[:1]), *sys.argv[1:])).encode()
 _OF_THE_PROCESS = re.compile(rb"STENCIL_.*|PYTEST_.*|LD_PRELOAD|.*_NUM_THREADS")
+_IN_A_PACKAGE = re.compile(rb"/[^:\x94]*/(?:site|dist)-packages/[^:\x94]+")
+_PICKLED_PLACE = re.compile(rb"\x94\(?C.(\w+)\x94C.(%s)\x94" % _IN_A_PACKAGE.pattern, re.DOTALL)
 _TOKEN = re.compile(rb"(?![a-z]{12})[A-Za-z0-9]{12}|://.*@|^/|^$")
 """The value of a credential: random characters, an address with a login, a path, or nothing."""
 _KEY_BYTES = 16
@@ -107,8 +111,28 @@ class FirstDriver:
         # Each worker sets `STENCIL_WORKER` for itself.
         own = {*filter(_native.is_machines_own, wanted)} - {b"STENCIL_WORKER", b"_"}
         values = {it: self._conceal(it, os.environb.get(it)) for it in sorted(_changed() | own)}
-        first = self._variables[1]
+        first, values = self._variables[1], dict(sorted((values | self._first_places()).items()))
         return {name: it for name, it in values.items() if name in own or it != first.get(name)}
+
+    def _first_places(self) -> dict[bytes, bytes]:
+        """`places` as the first driver had them. An upgrade moves those, and changes no result."""
+        self._note_places(places())
+        noted = {it[len(_PLACE) :]: at for it, at in self._facts.items() if it.startswith(_PLACE)}
+        # A package leaves an inherited value alone.
+        inherited = self._differing - _changed()
+        return {
+            name: os.fsencode(at)
+            for name, at in zip(map(os.fsencode, noted), noted.values(), strict=True)
+            if name in places() or (name in inherited and package_of(at) in sys.modules)
+        }
+
+    def note_logged_places(self) -> None:
+        """A job of commit 9819ecfa has its `places` only in snapshots, which a rerun discards."""
+        for piece in self._job.pieces_with(Environment.__module__.encode()):
+            self._note_places(dict(_PICKLED_PLACE.findall(piece)))
+
+    def _note_places(self, found: dict[bytes, bytes]) -> None:
+        self._noted({_PLACE + os.fsdecode(name): os.fsdecode(it) for name, it in found.items()})
 
     def _conceal(self, name: bytes, value: bytes | None) -> bytes | None:
         """The form in which a value travels. That of a secret is a digest."""
@@ -157,6 +181,12 @@ def _inherited() -> dict[bytes, bytes]:
     with open("/proc/self/environ", "rb") as file:
         pairs = (each.partition(b"=") for each in file.read().split(b"\0"))
         return {name: value for name, sign, value in pairs if name and sign}
+
+
+def places() -> dict[bytes, bytes]:
+    """The variables that have been pointed into an installed package, as by importing netCDF4."""
+    values = ((name, os.environb.get(name, b"")) for name in _changed())
+    return {name: it for name, it in values if _IN_A_PACKAGE.fullmatch(it)}
 
 
 def _first_folder() -> str:

@@ -25,7 +25,7 @@ from stencil._capture.software import Identity, Package
 from stencil._libraries import linking
 from stencil._shipping.files import unobserved
 from stencil._shipping.fingerprints import Fingerprint, fingerprint
-from stencil._shipping.first_driver import FirstDriver
+from stencil._shipping.first_driver import FirstDriver, places
 from stencil._shipping.pickler import Pickler, Reach, Ship
 from stencil.errors import BadInput
 
@@ -118,6 +118,7 @@ class Surroundings:
         software.forget()
         self._first = FirstDriver(job)
         self._first.note_if_submitted()
+        self._first.note_logged_places()
         self._identities: dict[object, tuple[bytes, list[Package]]] = {}
 
     def describe(self, around: Around) -> tuple[bytes, Fingerprint]:
@@ -134,6 +135,7 @@ class Surroundings:
         named = {os.fsencode(word) for word in around.words}
         wanted = () if around.words.isdisjoint(("environ", "environb", "getenv")) else named
         environment = self._first.environment(named.__contains__, wanted, around.spelled)
+        environment.values.update(places())
         environment.values[platform.ZONE] = self._first.time_zone()
         changes = self._first.changes(wanted)
         # An import in a step that a later driver skips may have set one that no kernel names.
