@@ -49,7 +49,7 @@ have since added a third way to get a floor, from a majority of reports and the 
   log if a witness has the commit. If every holder of an entry forgets it, it is gone, and the cluster says so.
 - If most folders are empty, the survivor waits until an operator
   [founds the cluster anew](unreachable-leaders.md#founding-a-cluster-from-one-log) from its log.
-- A virtual machine resumed from a snapshot of its *memory* has not restarted, and is not caught.
+- A virtual machine resumed from a snapshot of its *memory* has not restarted, and is [caught in other ways](bugs/snapshot-of-a-controllers-memory.md).
 - A replacement at a new address that is abandoned halfway stays listed as a learner.
 
 ## Options that we rejected

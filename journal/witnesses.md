@@ -70,6 +70,8 @@ We did not keep the short path for iterations. The log does not know what its co
 
 ### While the nodes are away
 
+A leader [no longer confirms such a commit](confirming-with-a-witness.md) until a node has it. This section is from before that.
+
 Controllers that are all up must commit when every node is down, or a job could not even be cancelled. So once a write quorum has been silent for the failure timeout, a unanimous promise counts
 as soon as the nodes that are still in reach have it. Likewise a member that has heard all the others goes on without a read quorum after that time.
 

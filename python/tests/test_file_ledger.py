@@ -90,7 +90,7 @@ def test_a_recovery_that_undoes_a_save_does_not_read_the_later_input(tmp_path):
         cluster.run("down")
         shutil.rmtree(data)
         os.rename("backup", data)
-        cluster.run("recover", "--data", data)
+        cluster.run("recover", "--accept-loss", "--data", data)
         cluster.run("up")
         refusal = pytest.raises(stencil.JobFailed, match=r"forcing\.npy`, which had other")
         with refusal, stencil.Job("sea", cluster=cluster.folder) as job:

@@ -309,7 +309,7 @@ def test_a_job_goes_on_after_several_recoveries_from_one_old_log(model, expected
             else:
                 os.rename(data, backup)
             shutil.copytree(backup, data)
-            cluster.run("recover", "--data", data)
+            cluster.run("recover", "--accept-loss", "--data", data)
             cluster.run("up")
             job.start()
         job.finish()

@@ -94,6 +94,7 @@ pub fn control(
             trust_disk: false,
             only_joins: false,
             starts_afresh: true,
+            has_witnesses: false,
         };
         start.send(config).ok();
     }

@@ -70,6 +70,10 @@ impl Log {
                 _ = stopped.changed() => Ok(()),
             };
             member.close().await;
+            if member.has_lost_memory.load(Ordering::Relaxed) {
+                let aside = store::folder::set_aside(&member.config.dir);
+                tracing::error!(?aside, "the log is set aside, and will be copied from the leader");
+            }
             drop(alive);
             if let Err(fault) = outcome {
                 tracing::error!(%fault, "this controller's log has stopped");
@@ -122,6 +126,17 @@ impl Log {
         matches!(read, Ok(Ok(read)) if read.noop_log_id().leader_id.term == raft_term)
             && member.is_followed_since(raft_term, began).await
             && member.leadership.leading() == leading
+    }
+
+    /// Whether some node has recorded every update that this member has been given as the leader.
+    /// Until then, restoring most members' disks could undo one unnoticed, so tell nobody of it.
+    pub fn is_witnessed(&self) -> bool {
+        self.certifier.is_witnessed()
+    }
+
+    /// Whether any node is connected, which could record a command.
+    pub fn has_node(&self) -> bool {
+        self.member.witnesses.connected_count() > 0
     }
 
     /// This member's view, without asking the others.

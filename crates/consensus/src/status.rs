@@ -51,6 +51,10 @@ pub enum Waiting {
     },
     /// All controllers have reported, and it gives the witnesses on these machines a moment to answer.
     ForNodes(Vec<String>),
+    /// Most controllers have restarted, and none of the witnesses, on these machines, has answered.
+    ForAnyWitness(Vec<String>),
+    /// It leads, but no node records its commits.
+    ForAnyNode,
     /// The witnesses know of entries that only these absent controllers, if any, can have.
     ForLostEntries(Vec<Address>),
     /// A quorum follows it, but the witnesses on these machines know of commits that its log lacks.
@@ -70,6 +74,10 @@ pub enum Waiting {
     ForLostVoters,
     /// It is to found the cluster anew, once these are running on empty folders.
     ToRecover(Vec<Address>),
+    /// The same, but that would give up commits of which these nodes' machines, or controllers, know.
+    ToAcceptLoss(Vec<String>),
+    /// The same, but the witnesses on these machines may know of commits that this would give up.
+    ToRuleOutLoss(Vec<String>),
     /// It lacks entries that another member has, or is not yet a voter.
     ToCatchUp,
     /// The leader knows no member at its address.
@@ -96,7 +104,10 @@ impl Waiting {
 }
 
 const PUT_BACK_OR_RECOVER: &str = "put the newest folders back, or if those commits are gone for \
-    good, stop the controller with the newest log and run `stencil recover` on its folder";
+    good, stop the controller with the newest log and run `stencil recover --accept-loss` on its folder";
+
+const ACCEPT_LOSS: &str = "stop this controller and run `stencil recover --accept-loss` on its \
+    folder; to call the recovery off, delete log/recover and restart";
 
 const LOST_VOTERS: &str = "most controllers have lost their logs, or are on copies from before they \
     last joined; put the newest folders back, or stop the controller with the newest log and run \
@@ -112,7 +123,7 @@ const EARLIER_LOG: &str = "its folder is empty, but this cluster has had a log; 
 
 const DISPLACED: &str = "the cluster has another log, so this one was given up, or was begun on empty \
     folders; stop this controller and use the other log's folders, or to give that up for this one, \
-    run `stencil recover` on this folder";
+    run `stencil recover --accept-loss` on this folder";
 
 fn or_nodes(controllers: &[Address], machines: &[String]) -> String {
     match (controllers, machines) {
@@ -154,7 +165,31 @@ impl fmt::Display for Waiting {
             Self::ForNodes(machines) => write!(
                 f,
                 "waiting for the nodes on {} to show that this disk is not an old copy; start \
-                 them, or it goes on without them after the failure timeout",
+                 them, or after the failure timeout any one witness will do",
+                machines.join(", ")
+            ),
+            Self::ForAnyWitness(machines) => write!(
+                f,
+                "waiting for one of the nodes on {} to show that this disk is not an old copy; if \
+                 none can return, and the disk was never restored, start this controller once with \
+                 --trust-disk",
+                machines.join(", ")
+            ),
+            Self::ForAnyNode => write!(
+                f,
+                "waiting for any node to record its commits, and accepts nothing until then; start \
+                 one, with --workers 0 if need be"
+            ),
+            Self::ToAcceptLoss(objectors) => write!(
+                f,
+                "recovering from this log would lose commits that another log has ({}); put a newer \
+                 folder back, or {ACCEPT_LOSS}",
+                known_to(objectors)
+            ),
+            Self::ToRuleOutLoss(machines) => write!(
+                f,
+                "waiting for the nodes on {} to show that recovering from this log loses no commit; \
+                 start them on their own folders, or {ACCEPT_LOSS}",
                 machines.join(", ")
             ),
             Self::ForLostEntries(absent) if absent.is_empty() => write!(
@@ -171,14 +206,15 @@ impl fmt::Display for Waiting {
             Self::ForLostEntries(absent) => write!(
                 f,
                 "waiting for {}: the witnesses know of commits that no controller within reach has, \
-                 so a disk is an old copy; if those commits are gone for good, run `stencil recover`",
+                 so a disk is an old copy; if those commits are gone for good, run \
+                 `stencil recover --accept-loss`",
                 absent.join(", ")
             ),
             Self::Diverged => write!(
                 f,
                 "this log has commits that another controller's lacks, so some were started \
-                 on old copies; to go back to this log, run `stencil recover` on it; to give it up, \
-                 start this controller on an empty folder"
+                 on old copies; to go back to this log, run `stencil recover --accept-loss` on it; to \
+                 give it up, start this controller on an empty folder"
             ),
             Self::ToRecord { controllers, machines } => write!(
                 f,

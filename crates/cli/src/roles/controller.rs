@@ -20,8 +20,8 @@ pub(crate) struct Args {
     /// Where to listen [default: the advertised port, on every interface]
     #[arg(long, value_name = "IP:PORT", value_parser = address::host_and_port)]
     listen: Option<String>,
-    /// Vote without waiting for an absent controller. If this folder was ever restored from a
-    /// copy, that can lose accepted work
+    /// Vote without waiting for absent controllers and witnesses. If this folder was ever
+    /// restored from a copy, that can lose accepted work
     #[arg(long)]
     trust_disk: bool,
     /// Never found a cluster, but wait for `stencil replace-controller`
@@ -52,6 +52,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         trust_disk: args.trust_disk,
         only_joins: args.join,
         starts_afresh: args.start_afresh,
+        has_witnesses: true,
     };
     host::runtime()?.block_on(stencil_controller::serve(config)).map_err(|error| match error {
         ServeError::Listen(_, error) => Error::bad_input(error),

@@ -226,7 +226,7 @@ fn a_submitted_driver_is_run_again_after_recovery_from_a_log_that_lags() {
     let beyond_copy = iteration() + 2 * RUN_AHEAD_MAX;
     eventually("the copy lags", || iteration() > beyond_copy);
     drop(controller);
-    json_lines(&mut site.command("recover --json --data old"));
+    json_lines(&mut site.command("recover --accept-loss --json --data old"));
     let _controller = site.start("controller --data old");
 
     site.await_connected(3);
@@ -290,11 +290,12 @@ fn wait_outlasts_an_outage_that_began_before_it_but_gives_up_on_a_wrong_address(
     let controller =
         |n: usize| site.start(&format!("controller --data c{n} --listen {}", site.addresses[n]));
     let controllers = [0, 1, 2].map(controller);
+    let _node = site.start("node --data n --workers 0");
     let (folder, wrong) = (site.path("cluster"), site.client_folder());
     eventually("a controller leads", || {
         Lab(&folder).processes().iter().any(|it| it["leader"] == true)
     });
-    Lab(&folder).ask("submit --name j -- true");
+    Lab(&folder).ask("submit --name j -- sleep 1000");
     Lab(&folder).ask("cancel j");
     drop(controllers);
 

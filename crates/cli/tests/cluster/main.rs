@@ -4,6 +4,7 @@ mod by_hand;
 mod exports;
 mod hostile;
 mod local;
+mod lost_commits;
 mod options;
 mod other_logs;
 mod outages;

@@ -31,7 +31,7 @@ fn an_empty_controller_waits_and_even_a_fresh_start_keeps_the_earlier_logs_check
     assert!(text.contains(&format!("delete checkpoints/j{id}-* in")), "{text}");
     drop(controller);
 
-    json_lines(&mut site.command("recover --json --data c"));
+    json_lines(&mut site.command("recover --accept-loss --json --data c"));
     let _controller = site.start("controller --data c");
     site.await_connected(7);
     json_lines(lab.command("export sea").arg(site.path("exports")));

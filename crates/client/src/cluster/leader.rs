@@ -189,9 +189,15 @@ impl Search<'_> {
         match reply {
             Ok(Reply::Refused(Refusal::NotLeader(hint))) => {
                 self.controllers.addresses.lock().extend(hint.clone());
-                self.tally.lock().refusal = Some(Refusal::NotLeader(hint.clone()));
+                // The leader's own reason says more than a follower's pointer to it.
+                if hint.is_none() || self.tally.lock().refusal != Some(Refusal::NoNode) {
+                    self.tally.lock().refusal = Some(Refusal::NotLeader(hint.clone()));
+                }
                 let leader = hint.filter(|leader| self.is_out_of_reach(leader))?;
                 let _ = timeout(TURN, connection.send(&Request::CannotReach { leader })).await;
+            }
+            Ok(Reply::Refused(Refusal::NoNode)) => {
+                self.tally.lock().refusal = Some(Refusal::NoNode)
             }
             Ok(reply) => return Some((reply, connection)),
             Err(error) => {

@@ -46,12 +46,15 @@ async fn catch_up_point_from_reports(
 ) -> Result<CatchUpPoint, Fault> {
     let began = Instant::now();
     loop {
+        let had_heard_all = member.witnesses.has_heard_all();
         let peer_reports = gather_reports(member).await?;
         let conclusion = match sound_catch_up_point(member, &peer_reports).await? {
             // The operator's word stands in for those who are away, and never overrules evidence.
-            Err(Waiting::ForControllers(_) | Waiting::ForWitnesses { .. })
-                if member.disk_trusted.load(Ordering::Relaxed) =>
-            {
+            Err(
+                Waiting::ForControllers(_)
+                | Waiting::ForWitnesses { .. }
+                | Waiting::ForAnyWitness(_),
+            ) if member.disk_trusted.load(Ordering::Relaxed) && had_heard_all => {
                 tracing::warn!(absent = ?peer_reports.absent(), "trusting this disk, as told");
                 Ok(peer_reports.catch_up_point())
             }
@@ -118,6 +121,16 @@ async fn sound_catch_up_point(
         {
             listed.iter().for_each(|id| _ = witness_replies.entry(*id).or_default());
             conclude(peer_reports, &witness_replies)
+        }
+        // Every disk may be old, and only a witness could tell.
+        Ok(_)
+            if peer_reports.own.group_id.is_some()
+                && !peer_reports.has_checked_majority()
+                && !listed.iter().any(|id| witness_replies.contains_key(id))
+                && let machines = peer_reports.newest().witnesses.absent_machines(|_| false)
+                && !machines.iter().all(|it| pool.is_renewed(it, &listed)) =>
+        {
+            Err(Waiting::ForAnyWitness(machines))
         }
         conclusion => conclusion,
     })
@@ -215,6 +228,7 @@ pub(crate) async fn gather_reports(member: &Member) -> Result<PeerReports, Fault
     }
     for (address, report) in &peer_reports.others {
         member.note_peer(address.clone(), report.founding());
+        member.check_memory(&report.history)?;
     }
     if peer_reports.outnumbered() {
         return Err(format!(

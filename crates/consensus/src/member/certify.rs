@@ -31,11 +31,27 @@ pub(crate) struct Certifier {
     tally: watch::Sender<Tally>,
     /// Since when the witnesses have been asked to record a promise, and which.
     recording: Mutex<Option<(Instant, Promise)>>,
+    /// The latest promise that counted although no node had recorded it.
+    unwitnessed: Mutex<Option<Promise>>,
 }
 
 impl Certifier {
     pub fn new(member: Arc<Member>) -> Self {
-        Self { member, tally: Default::default(), recording: Mutex::default() }
+        let (tally, recording, unwitnessed) = Default::default();
+        Self { member, tally, recording, unwitnessed }
+    }
+
+    /// Whether some node has recorded all that this member has committed as the leader.
+    pub fn is_witnessed(&self) -> bool {
+        let mut unwitnessed = self.unwitnessed.lock();
+        unwitnessed
+            .take_if(|promise| self.is_on_a_node(*promise) && self.member.objectors().is_empty());
+        unwitnessed.is_none()
+    }
+
+    fn is_on_a_node(&self, promise: Promise) -> bool {
+        let marks = self.member.witnesses.marks(self.member.group_id());
+        marks.iter().any(|(_, mark)| mark.merge(promise) == *mark)
     }
 
     pub fn on_promise(&self, from: MemberId, run: RunId, promise: Promise) {
@@ -62,7 +78,12 @@ impl Certifier {
             return self.is_followed().then_some(Waiting::Contradicted(objectors));
         }
         let (lapse, membership) = (self.member.config.timing.lapse(), self.member.membership());
-        let (_, promise) = self.recording.lock().filter(|(since, _)| since.elapsed() >= lapse)?;
+        let stalled = self.recording.lock().filter(|(since, _)| since.elapsed() >= lapse);
+        let Some((_, promise)) = stalled else {
+            let has_no_node = self.member.witnesses.connected_count() == 0 || !self.is_witnessed();
+            let is_leader = self.member.leadership.leading().is_some();
+            return (is_leader && has_no_node).then_some(Waiting::ForAnyNode);
+        };
         let lagging = self.look(|tally, voter_set| tally.lagging(promise, voter_set));
         let addresses = lagging.iter().filter_map(|id| Some(membership.get_node(id)?.addr.clone()));
         // A machine that has lost power still seems connected, but answers no pings.
@@ -125,6 +146,7 @@ impl Certifier {
             loop {
                 *self.recording.lock() = Some((since, promise));
                 if self.record(promise).await {
+                    *self.unwitnessed.lock() = Some(promise).filter(|it| !self.is_on_a_node(*it));
                     self.tally.send_modify(|tally| tally.on_recorded(promise));
                     recorded.send_modify(|last| *last = promise.last_log_id.max(*last));
                     break;

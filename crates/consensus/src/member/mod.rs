@@ -21,13 +21,14 @@ pub(crate) mod server;
 mod slow_links;
 mod tail;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use openraft::Instant as _;
 use parking_lot::Mutex;
 
+use crate::error::Fault;
 use crate::raft::leadership::{Leadership, Sighting};
 use crate::raft::leadership_transfer::LeadershipTransfer;
 use crate::raft::link::Dialer;
@@ -65,6 +66,8 @@ pub(crate) struct Member {
     /// Its identity was drawn in this run, so it has no past to forget.
     newborn: bool,
     has_damaged_log: bool,
+    /// Another log has entries that this run wrote, and does not remember.
+    pub has_lost_memory: AtomicBool,
 }
 
 impl Member {
@@ -98,6 +101,7 @@ impl Member {
             raft: OnceLock::new(),
             waiting: Mutex::default(),
             newborn: stored.is_none(),
+            has_lost_memory: AtomicBool::new(false),
         }
     }
 
@@ -221,9 +225,14 @@ impl Member {
     /// follower. If a quorum follows this member, it means that their disks were old. The
     /// [rivals](Self::rivals) object too.
     pub fn objectors(&self) -> Vec<String> {
-        let (witnessed, history) = (self.witnesses.committed(self.group_id()), self.history());
-        let ahead = witnessed.into_iter().filter(|(_, it)| history.lacks(*it));
-        ahead.map(|(name, _)| name).chain(self.rivals()).collect()
+        let (pool, group_id) = (&self.witnesses, self.group_id());
+        // In this order, a leader's own entries are in its log before it sees their marks.
+        let (witnessed, marks) = (pool.committed(group_id), pool.marks(group_id));
+        let (history, last) = (self.history(), self.last_log_id());
+        let lacked = witnessed.into_iter().filter(|(_, it)| history.lacks(*it)).map(|it| it.0);
+        // A quorum held each marked entry, so only a voter that has forgotten elects a log without it.
+        let ahead = marks.into_iter().filter(|(_, it)| it.last_log_id > last).map(|it| it.0);
+        BTreeSet::from_iter(lacked.chain(ahead)).into_iter().chain(self.rivals()).collect()
     }
 
     /// Tells a witness of `mark`, and that the entry `committed` is. `None` while this member is blank.
@@ -252,6 +261,18 @@ impl Member {
         // In this order, the entry was committed in that term or an earlier one.
         let ((ours, committed), raft_term) = (self.history_and_committed(), self.store.raft_term());
         message.contradicts(theirs, (&ours, committed), raft_term)
+    }
+
+    /// Fails for good once another log shows that this process has been resumed from a snapshot of its
+    /// memory. It may since have given other commands the positions of those that it has forgotten.
+    fn check_memory(&self, theirs: &History) -> Result<(), Fault> {
+        if theirs.last_of(self.leadership.run()) > self.store.furthest_log_id() {
+            self.has_lost_memory.store(true, Ordering::Relaxed);
+        }
+        match self.has_lost_memory.load(Ordering::Relaxed) {
+            true => Err("this controller was resumed from a snapshot of its memory".into()),
+            false => Ok(()),
+        }
     }
 
     /// Whether the last election may still be waiting for a disk, and should not be disturbed.
@@ -312,6 +333,7 @@ impl Member {
             committed,
             has_damaged_log: self.has_damaged_log,
             listed: self.config.controllers.iter().cloned().collect(),
+            has_caught_up: self.is_full_voter(),
             leading: matches!(self.current_sighting(), Sighting::Me { has_quorum: true, .. }),
         };
         self.store.flush().await?;

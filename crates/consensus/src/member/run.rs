@@ -18,6 +18,7 @@ use crate::raft::leadership::{Proposal, Sighting};
 use crate::raft::machine::{Machine, Raft, metrics};
 use crate::raft::messages::Request;
 use crate::raft::proposer;
+use crate::rejoin::History;
 use crate::{LogId, RunId};
 
 /// How often leadership, catching up and compaction are looked at.
@@ -64,6 +65,7 @@ async fn follow_raft(
     loop {
         let metrics = metrics(raft);
         metrics.running_state.clone()?;
+        member.check_memory(&History::default())?;
         if !raft.runtime_config().is_elect_enabled() && member.reached_catch_up_point() {
             raft.runtime_config().elect(true);
         }

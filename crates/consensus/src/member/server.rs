@@ -58,6 +58,7 @@ pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result
                 if !member.adopt(founding) {
                     return Err("the message is from a cluster with another history".into());
                 }
+                member.check_memory(&history)?;
                 if member.has_diverged_from(&message, &history) {
                     return Err("the leader lacks commits that this member holds".into());
                 }

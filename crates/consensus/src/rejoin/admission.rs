@@ -34,6 +34,8 @@ pub struct Report {
     pub has_damaged_log: bool,
     /// The controllers that it was started with.
     pub listed: BTreeSet<Address>,
+    /// It votes, so its disk has been checked since it started.
+    pub has_caught_up: bool,
     /// It leads, and a quorum has answered it lately.
     pub leading: bool,
 }
@@ -127,6 +129,13 @@ impl PeerReports {
     /// The other voters not heard from. One that turns out blank has nothing more to tell.
     pub fn absent(&self) -> Vec<Address> {
         self.other_voters().into_iter().filter(|address| !self.has_heard(address)).collect()
+    }
+
+    /// Whether most voters have had their disks checked already, so that one of them has each commit.
+    pub fn has_checked_majority(&self) -> bool {
+        let is_checked = |id: &&MemberId| self.kin().any(|it| it.id == **id && it.has_caught_up);
+        let mut configs = self.newest().membership.get_joint_config().iter();
+        configs.all(|voters| 2 * voters.iter().filter(is_checked).count() > voters.len())
     }
 
     fn has_heard(&self, address: &Address) -> bool {

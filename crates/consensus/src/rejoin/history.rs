@@ -74,6 +74,11 @@ impl History {
         !is_forgotten && self.position(position.log_id) != Some(position)
     }
 
+    /// The last entry that this run of a member has written as the leader.
+    pub fn last_of(&self, run: RunId) -> Option<LogId> {
+        self.spans.iter().rfind(|span| span.last.run == run).map(|span| span.last.log_id)
+    }
+
     /// Whether the two logs have different leaders for one term. Raft would mix their entries.
     pub fn rivals(&self, other: &Self) -> bool {
         self.spans.iter().any(|ours| {

@@ -131,6 +131,12 @@ impl Cluster {
         }
     }
 
+    /// The same, on the operator's word that no disk is old.
+    pub async fn start_all_trusted(&mut self) {
+        self.start_all().await;
+        self.up().into_iter().for_each(|i| self.log(i).trust_disk());
+    }
+
     pub async fn stop(&mut self, i: usize) {
         let slot = &mut self.slots[i];
         let (Some(log), Some(reader)) = (slot.log.lock().take(), slot.reader.take()) else {

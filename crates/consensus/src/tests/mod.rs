@@ -4,6 +4,7 @@ mod admission;
 mod chaos;
 mod cluster;
 mod disks;
+mod lost_commits;
 mod node;
 mod old_majorities;
 mod other_logs;

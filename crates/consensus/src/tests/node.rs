@@ -2,7 +2,10 @@
 
 use tokio::task::JoinHandle;
 
-use crate::{WitnessConfig, serve_witness};
+use crate::raft::store::SmallFile;
+use crate::rejoin::Founding;
+use crate::witness::WitnessRecord;
+use crate::{GroupId, WitnessConfig, WitnessId, serve_witness};
 
 pub struct Node {
     pub config: WitnessConfig,
@@ -24,6 +27,18 @@ impl Node {
 
     pub fn back_up(&self) -> Vec<u8> {
         std::fs::read(&self.config.file).unwrap_or_default()
+    }
+
+    /// Restarts it with its marks alone, as if the leader had not yet said that those are committed.
+    pub fn forget_what_is_committed(&mut self) {
+        let copy = self.config.file.with_extension("copy");
+        std::fs::write(&copy, self.back_up()).unwrap();
+        let (mut file, found) = SmallFile::open(&copy).unwrap();
+        let mut stored: (WitnessId, Vec<(GroupId, WitnessRecord)>, Option<Founding>) =
+            found.unwrap();
+        stored.1.iter_mut().for_each(|(_, record)| record.committed = None);
+        file.write(&stored).unwrap();
+        self.restore(Some(&std::fs::read(&copy).unwrap()));
     }
 
     /// Restarts it on this copy of its file, or on none.

@@ -1,6 +1,7 @@
 //! Most members, or all of them, come back on old disks.
 
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use super::cluster::{A_WHILE, Cluster};
@@ -95,7 +96,7 @@ async fn all_members_commit_and_restart_while_every_node_is_down() {
         cluster.witnesses.iter_mut().for_each(|witness| witness.stop());
         cluster.commit(1, 0).await;
         cluster.stop_all().await;
-        cluster.start_all().await;
+        cluster.start_all_trusted().await;
         let x = cluster.commit(1, 0).await;
         // The nodes return with records that are out of date, and do not object.
         cluster.witnesses.iter_mut().for_each(|witness| witness.start());
@@ -127,7 +128,9 @@ async fn a_majority_goes_on_without_nodes_that_left_long_ago() {
     for slot in &mut cluster.slots {
         slot.config.timing.failure = Duration::from_millis(20);
     }
-    cluster.start_all().await;
+    cluster.start_all_trusted().await;
+    cluster.converge().await;
+    (0..3).for_each(|i| cluster.log(i).member.disk_trusted.store(false, Ordering::Relaxed));
     let is_empty = |i| cluster.log(i).member.witness_lists().is_empty();
     cluster.until("the list to be emptied", || (0..3).all(is_empty)).await;
     cluster.converge().await;
@@ -144,7 +147,7 @@ async fn a_witness_that_comes_late_stops_old_logs_until_they_are_recovered_from(
         cluster.witnesses.iter_mut().for_each(|witness| witness.stop());
         restore(&mut cluster, &all, &copies).await;
         *cluster.history.lock() = Default::default();
-        cluster.start_all().await;
+        cluster.start_all_trusted().await;
         cluster.commit(20, 0).await;
         cluster.witnesses.iter_mut().for_each(|witness| witness.start());
         // The new history is now the longer, and a restart does not make the witnesses accept it.
@@ -160,7 +163,7 @@ async fn a_witness_that_comes_late_stops_old_logs_until_they_are_recovered_from(
         cluster.stop_all().await;
         let config = &cluster.slots[0].config;
         let command = postcard::to_stdvec(&(1_000u64, 0u64)).unwrap();
-        recover(&config.dir, config.access.cluster_id(), &command).await.unwrap();
+        recover(&config.dir, config.access.cluster_id(), &command, true).await.unwrap();
         for i in 1..size {
             cluster.wipe(i).await;
         }
@@ -180,7 +183,7 @@ async fn the_logs_that_a_recovery_gave_up_do_not_lead_again() {
     let recover_from = async |cluster: &mut Cluster, survivor: usize| {
         let config = &cluster.slots[survivor].config;
         let command = postcard::to_stdvec(&(1_000u64, 0u64)).unwrap();
-        recover(&config.dir, config.access.cluster_id(), &command).await.unwrap();
+        recover(&config.dir, config.access.cluster_id(), &command, true).await.unwrap();
         for i in cluster.others(survivor) {
             cluster.wipe(i).await;
         }
@@ -226,7 +229,7 @@ async fn a_second_recovery_from_the_same_cluster_gives_up_the_first() {
         restore(&mut cluster, &[survivor], &logs[0]).await;
         let config = &cluster.slots[survivor].config;
         let command = postcard::to_stdvec(&(1_000u64, 0u64)).unwrap();
-        recover(&config.dir, config.access.cluster_id(), &command).await.unwrap();
+        recover(&config.dir, config.access.cluster_id(), &command, true).await.unwrap();
         for i in cluster.others(survivor) {
             cluster.wipe(i).await;
         }
@@ -268,7 +271,7 @@ async fn the_votes_of_a_first_recoverys_logs_do_not_turn_a_witness_against_the_s
         restore(&mut cluster, &[survivor], &logs[0]).await;
         let config = &cluster.slots[survivor].config;
         let command = postcard::to_stdvec(&(1_000u64, 0u64)).unwrap();
-        recover(&config.dir, config.access.cluster_id(), &command).await.unwrap();
+        recover(&config.dir, config.access.cluster_id(), &command, true).await.unwrap();
         for i in cluster.others(survivor) {
             cluster.wipe(i).await;
         }
@@ -321,7 +324,7 @@ async fn go_on_with_other_witnesses(size: usize, others: usize) -> (Cluster, Vec
     let intact = all.iter().map(|&i| cluster.copy_folder_of(i)).collect();
     restore(&mut cluster, &all, &copies).await;
     *cluster.history.lock() = Default::default();
-    cluster.start_all().await;
+    cluster.start_all_trusted().await;
     cluster.commit(20, 0).await;
     if others > 0 {
         cluster.add_witnesses(others).await;

@@ -46,7 +46,7 @@ async fn mark_for_recovery(cluster: &mut Cluster, term: u64) {
     cluster.stop_all().await;
     let config = &cluster.slots[0].config;
     let command = postcard::to_stdvec(&(term, 0u64)).unwrap();
-    recover(&config.dir, config.access.cluster_id(), &command).await.unwrap();
+    recover(&config.dir, config.access.cluster_id(), &command, true).await.unwrap();
     *cluster.history.lock() = Default::default();
 }
 

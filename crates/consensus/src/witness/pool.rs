@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use crate::error::Fault;
 use crate::raft::link::DISK_TIMEOUT;
-use crate::rejoin::{Founding, Position, WitnessList, WitnessReplies};
+use crate::rejoin::{CatchUpPoint, Founding, Position, WitnessList, WitnessReplies};
 use crate::witness::service::REDIAL_MAX;
 use crate::witness::{WitnessHello, WitnessQuery, WitnessRecord};
 use crate::{GroupId, WitnessId};
@@ -33,6 +33,8 @@ struct Connected {
     /// The committed entry that each machine has last named for each group. It stays true when the
     /// node has gone.
     committed: BTreeMap<(GroupId, String), Position>,
+    /// Likewise the mark with which each has last answered.
+    marks: BTreeMap<(GroupId, String), CatchUpPoint>,
     /// What each node has said of its machine. It stays true when the node has gone.
     domains: BTreeMap<WitnessId, FailureDomain>,
     /// The groups that nodes take to be the cluster's, with their machines. It stays true when they have gone.
@@ -141,6 +143,7 @@ impl WitnessPool {
                 }
                 let key = (query.founding.group_id, node.machine.clone());
                 state.set_present(&key.1, present);
+                state.marks.insert(key.clone(), record.mark);
                 state.committed.extend(record.committed.map(|it| (key, it)));
             });
         }
@@ -203,6 +206,13 @@ impl WitnessPool {
         let state = self.state.borrow();
         let is_ours = |of: GroupId| group_id.is_some_and(|ours| of == ours || of.succeeds(ours));
         let ours = state.committed.iter().filter(|((of, _), _)| is_ours(*of));
+        ours.map(|((_, machine), it)| (machine.clone(), *it)).collect()
+    }
+
+    /// The mark with which each machine has last answered for this group.
+    pub fn marks(&self, group_id: Option<GroupId>) -> Vec<(String, CatchUpPoint)> {
+        let state = self.state.borrow();
+        let ours = state.marks.iter().filter(|((of, _), _)| Some(*of) == group_id);
         ours.map(|((_, machine), it)| (machine.clone(), *it)).collect()
     }
 

@@ -6,6 +6,7 @@
 mod callers;
 mod connections;
 mod turn;
+mod witness_gate;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
@@ -19,6 +20,7 @@ use stencil_protocol::{FailureDomain, Incarnation, MachineName, Timeouts};
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::mpsc;
 use turn::Turns;
+use witness_gate::WitnessGate;
 
 use crate::state::Op;
 use crate::{Command, Controller, Now, TICK_MS};
@@ -56,6 +58,8 @@ pub struct Config {
     pub only_joins: bool,
     /// The operator's word that a new log is meant, if every controller's folder is empty.
     pub starts_afresh: bool,
+    /// Whether its nodes are witnesses. Those that a benchmark only pretends to run are not.
+    pub has_witnesses: bool,
 }
 
 /// Why a controller stopped.
@@ -86,12 +90,16 @@ pub async fn serve(config: Config) -> Result<(), ServeError> {
 }
 
 /// Marks the stopped controller in `dir` as the one from whose log the cluster is founded anew,
-/// and returns its address.
-pub async fn recover(dir: &Path, access: &Access) -> Result<String, ServeError> {
+/// and returns its address. Unless it `accepts_loss`, the nodes must show that the log is whole.
+pub async fn recover(
+    dir: &Path,
+    access: &Access,
+    accepts_loss: bool,
+) -> Result<String, ServeError> {
     let (time_ms, incarnation) = (now(Instant::now()).wall_ms, Incarnation(rand::random()));
     let command = Command { time_ms, incarnation, op: Op::Recovered };
     let (log, command) = (dir.join(LOG_FOLDER), stencil_formats::encode(&command));
-    Ok(stencil_consensus::recover(&log, access.cluster_id(), &command).await?)
+    Ok(stencil_consensus::recover(&log, access.cluster_id(), &command, accepts_loss).await?)
 }
 
 /// The same as [`serve`], on a listener that is bound already.
@@ -107,6 +115,7 @@ pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), Serv
         trust_disk,
         only_joins,
         starts_afresh,
+        has_witnesses,
         ..
     } = config;
     let process = Process {
@@ -131,7 +140,8 @@ pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), Serv
             log.trust_disk();
         }
         let controller = Controller::new(process.clone()).with_timeouts(timeouts);
-        match run(controller, CutOffCallers::new(timeouts), &mut listener, &log, updates).await {
+        let (cut_off, gate) = (CutOffCallers::new(timeouts), WitnessGate::new(has_witnesses));
+        match run(controller, cut_off, gate, &mut listener, &log, updates).await {
             // The log's file may have been damaged while in use, which opening it finds and fixes.
             Err(ServeError::Log(_)) if reopened.is_none_or(|at| at.elapsed() > REOPEN_GAP) => {
                 log.shutdown().await;
@@ -145,6 +155,7 @@ pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), Serv
 async fn run(
     controller: Controller,
     cut_off: CutOffCallers,
+    gate: WitnessGate,
     listener: &mut Listener,
     log: &Log,
     updates: mpsc::Receiver<Update>,
@@ -152,7 +163,8 @@ async fn run(
     let (sender, inputs) = mpsc::channel(INPUTS_MAX);
     let ((ticker, ticks), (outputs, mut todos)) = (mpsc::channel(1), mpsc::channel(1));
     let mut connections = Connections::new(sender.clone());
-    let turns = Turns { controller, cut_off, log: log.clone(), inputs: sender, next_look_ms: 0 };
+    let turns =
+        Turns { controller, cut_off, gate, log: log.clone(), inputs: sender, next_look_ms: 0 };
     let turns = turns.run(updates, inputs, ticks, outputs);
     let mut ended = tokio::task::spawn_blocking(|| Handle::current().block_on(turns));
     let mut timer = tokio::time::interval(Duration::from_millis(TICK_MS));

@@ -11,6 +11,7 @@ use tokio::sync::mpsc;
 
 use super::callers::CutOffCallers;
 use super::connections::{Input, Instruction};
+use super::witness_gate::WitnessGate;
 use super::{INPUTS_MAX, ServeError, now};
 use crate::{Action, ConnId, Controller, Now, Outgoing, TICK_MS};
 
@@ -21,6 +22,7 @@ type Todo = Vec<(ConnId, Instruction)>;
 pub(super) struct Turns {
     pub controller: Controller,
     pub cut_off: CutOffCallers,
+    pub gate: WitnessGate,
     pub log: Log,
     /// For the answers of the log, which take time.
     pub inputs: mpsc::Sender<Input>,
@@ -66,12 +68,19 @@ impl Turns {
             self.next_look_ms = now_ms + TICK_MS;
             self.controller.on_members(self.log.addresses());
         }
+        self.apply_witnessed()?;
         for input in inputs {
             let controller = &mut self.controller;
             match input {
-                Input::Log(update) => self.apply(update)?,
+                Input::Log(update) => {
+                    self.gate.push(update);
+                    self.apply_witnessed()?;
+                }
                 Input::Confirmed { term, ticket, held } => {
                     controller.on_confirmed(term, ticket, held)
+                }
+                Input::Request { conn, request, .. } if self.gate.refuses(&request, &self.log) => {
+                    todo.push((conn, Instruction::send(&Reply::Refused(Refusal::NoNode))));
                 }
                 Input::Request { conn, request, _room } => controller.on_request(conn, *request),
                 Input::Driver { conn, message, _room } => controller.on_driver(conn, message),
@@ -147,6 +156,13 @@ impl Turns {
             Outgoing::Driver(ToDriver::Traffic(traffic)) => traffic.leader_cpu_ms = cpu_ms(),
             _ => {}
         }
+    }
+
+    fn apply_witnessed(&mut self) -> Result<(), ServeError> {
+        while let Some(update) = self.gate.pop(&self.log, &mut self.controller) {
+            self.apply(update)?;
+        }
+        Ok(())
     }
 
     fn apply(&mut self, update: Update) -> Result<(), ServeError> {

@@ -241,7 +241,8 @@ pub enum Reply {
 pub enum Refusal {
     /// With the leader's address, if known.
     #[error(
-        "no controller leads; check that most of the controllers are up and can reach each other"
+        "no controller leads; check that most of the controllers are up and can reach each other, \
+         and that a node is up"
     )]
     NotLeader(Option<String>),
     #[error("there is no job called `{0}`; `stencil status` lists them")]
@@ -259,4 +260,7 @@ pub enum Refusal {
          differed; give each request a key of its own"
     )]
     KeyTaken,
+    /// Like [`Self::NotLeader`], it says nothing of an earlier request under the same key.
+    #[error("no node is up to record the request; start one, with --workers 0 if need be")]
+    NoNode,
 }

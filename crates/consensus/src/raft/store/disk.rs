@@ -43,6 +43,8 @@ pub(super) struct Contents {
     /// The value of `committed` that was last given to the disk.
     pub committed_on_disk: Option<LogId>,
     pub entries: BTreeMap<u64, Entry>,
+    /// The greatest entry that has been cut off in this run.
+    pub truncated: Option<LogId>,
     /// The indices of the entries that change members or witnesses.
     pub reconfigurations: BTreeSet<u64>,
     /// The indices of the entries that name their leader's run, or that end a term.

@@ -81,6 +81,13 @@ impl LogStore {
         contents.entries.last_key_value().map(|(_, entry)| entry.log_id).or(contents.purged)
     }
 
+    /// No entry that the log has held in this run was greater than this.
+    pub fn furthest_log_id(&self) -> Option<LogId> {
+        // In this order, a truncation between the reads hides nothing.
+        let last = self.last_log_id();
+        last.max(self.0.contents.lock().truncated)
+    }
+
     /// The last entry that this member knows to be committed, from this run or an earlier one.
     pub fn committed(&self) -> Option<LogId> {
         self.0.contents.lock().committed
@@ -244,7 +251,8 @@ impl RaftLogStorage<Types> for LogStore {
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
         let mut contents = self.0.contents.lock();
-        contents.entries.split_off(&last.next_index());
+        let cut = contents.entries.split_off(&last.next_index());
+        contents.truncated = contents.truncated.max(cut.last_key_value().map(|it| it.1.log_id));
         self.queue(Work::Write(Change::TruncateFrom(last.next_index())));
         Ok(())
     }

@@ -1,0 +1,44 @@
+# Confirming nothing that no node has recorded
+
+## The problem
+
+[Witnesses](witnesses.md) expose old logs, but only while they are up. With every node away, controllers accepted requests that their backups could then undo, went on from old copies after 3 s,
+and led a log that they had begun on unmounted disks. `--trust-disk` and `stencil recover` did not ask the nodes at all. All of these told clients of a state for which no disk but the controllers' vouched.
+
+## Options
+
+Only the last was built. The others were turned down by reading the code.
+
+| Option | Verdict |
+|---|---|
+| Commit nothing without a quorum of the listed witnesses | The loss of most preemptible machines would stop the cluster until an operator came, against promise 9 |
+| Commit nothing without some node | The list of witnesses is in the log. It could not be emptied after the last node had left, so a controller that was lost a week later would stop the cluster |
+| Resign while no node is up | `status` and `why` would show no job just when an operator needs them |
+| **Commit, but let the leader apply nothing that is promised until some node has it** | Chosen |
+
+## The rules
+
+1. The log notes a commit that no node has recorded, before it delivers it. The leader then holds back a request, an iteration, a checkpoint or an outcome, and all that follows it (`controller/src/server/witness_gate.rs`).
+   A new leader would show all of the state, so it does not begin. Followers apply as before, since they tell nobody.
+2. With no node connected, a request is refused before it is logged, so that its outcome is known.
+3. Restarted controllers wait for one listed witness. Otherwise a node that had never been a witness could vouch for an old log by booting first.
+   They need none if most voters have kept running, or if every witness's machine is back with an empty folder, since nothing more can be learnt.
+4. A recovery waits unless the witnesses show that it loses nothing, or the operator has accepted the loss.
+
+A driver's statements are not held back. The driver keeps them, and notices a log that lacks them. To hold them would keep a job whose nodes have all died from saying which machines it waits for.
+
+## What it costs
+
+With no node up, a job cannot be cancelled, and after a failover `status` lists no jobs. A node with no workers ends both. Controllers that restart after all their witnesses have gone for good need `--trust-disk`,
+which now takes 1.5 s longer. The healthy path gains no message and no sync.
+
+## What remains
+
+In each of these, every disk in reach is just as in a run in which the promises say to go on. So no rule can wait in one and not in the other. In each, the controllers stop once a node that knows better reaches them.
+
+| The harmful run | The sound run that looks the same |
+|---|---|
+| Three of four nodes are down, and the fourth records a request. It is lost, and the three return, with backups of the controllers from when they went down | The power failed at that moment, and one node did not return. Promise 9 covers both halves, as [the claim on witnesses](witnesses.md#what-must-wait) shows |
+| Controllers on empty folders meet only a node that has never run | A new cluster, which must start unattended |
+| A restored folder is given `--trust-disk`, beside new nodes alone | The folder was not restored, and the operator's word is true |
+| A rack with most of the old controllers and a witness is cut off from a recovered cluster | The rest of the cluster has failed, and nobody has recovered anything |
