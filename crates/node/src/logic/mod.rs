@@ -15,7 +15,7 @@ use stencil_protocol::environment::Variables;
 use stencil_protocol::node::{
     Driver, DriverEnd, FromNode, Hello, Printer, StoreOrder, ToNode, WorkerEnd, WorkerProcess,
 };
-use stencil_protocol::{ConfirmationId, Incarnation, JobId, PackId, Timeouts};
+use stencil_protocol::{ConfirmationId, Incarnation, JobId, PackId, Term, Timeouts};
 
 use drivers::Drivers;
 use prints::Prints;
@@ -178,8 +178,10 @@ impl Node {
         if self.search.is_searching(self.now_ms) {
             self.drivers.note_outage();
         }
-        // Without a leader, the whole cluster is probably stopping. An election takes less time.
-        let is_unled = self.now_ms >= self.led_ms + self.timeouts.failure_ms();
+        // With no controller left, the whole cluster is probably stopping. A node that has never had
+        // a leader has no work to hand over.
+        let is_unled = self.now_ms >= self.led_ms + self.timeouts.failure_ms()
+            && (self.search.are_all_gone() || self.search.term() == Term::default());
         if self.leaving_since_ms.is_some_and(|ms| is_unled || self.now_ms >= ms + LEAVING_MS_MAX) {
             tracing::warn!(is_unled, "the node stops before its drain has ended");
             self.actions.push_back(Action::Stop);

@@ -41,6 +41,8 @@ struct Line {
     tried_ms: Option<u64>,
     retry_ms: u64,
     expiries: u32,
+    /// Its latest call was refused or broken, and did not merely go unanswered.
+    is_closed: bool,
     /// Someone said that it leads.
     hinted: bool,
     /// It turned this node away, and hints are no reason to ask sooner.
@@ -109,6 +111,11 @@ impl Search {
         self.leader().is_none() || now - self.led_ms >= self.timeouts.suspicion_ms()
     }
 
+    /// Whether every controller seems to have stopped, and not to be paused, cut off or electing.
+    pub fn are_all_gone(&self) -> bool {
+        self.lines.iter().all(|line| line.is_closed || line.rejected)
+    }
+
     pub fn tick(&mut self, now: u64, actions: &mut Actions) {
         let searching = self.is_searching(now);
         // Those on standby announce a new leader unasked. Asking them too is only a backstop, and
@@ -134,6 +141,7 @@ impl Search {
 
     pub fn on_connected(&mut self, id: CallId, now: u64, actions: &mut Actions) {
         if let Some(line) = self.line(id) {
+            line.is_closed = false;
             line.enter(Stage::Asked, now);
             actions.push_back(Action::Greet(id));
         }
@@ -142,7 +150,7 @@ impl Search {
     pub fn on_closed(&mut self, id: CallId, now: u64) {
         let retry_ms = self.retry_time(now);
         if let Some(line) = self.line(id) {
-            (line.call, line.retry_ms) = (None, retry_ms);
+            (line.call, line.retry_ms, line.is_closed) = (None, retry_ms, true);
         }
     }
 
@@ -279,7 +287,7 @@ impl Line {
         };
         if now - call.since_ms >= limit_ms {
             tracing::warn!(address = self.address, "a controller does not answer");
-            self.expiries += 1;
+            (self.expiries, self.is_closed) = (self.expiries + 1, false);
             self.hang_up(actions);
         }
     }

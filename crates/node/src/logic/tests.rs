@@ -1,6 +1,6 @@
 //! The node's decisions, under a clock that the tests turn.
 
-use stencil_protocol::{MachineName, Term};
+use stencil_protocol::MachineName;
 
 use super::*;
 
@@ -363,4 +363,17 @@ fn the_next_leader_is_sent_the_prints_that_none_has_taken() {
         _ => None,
     });
     assert_eq!(sent.collect::<Vec<_>>(), ["sent in vain", "with no leader"]);
+}
+
+#[test]
+fn a_node_that_is_told_to_stop_waits_for_silent_controllers_but_not_for_stopped_ones() {
+    let mut rig = Rig::led();
+    rig.node.on_notice();
+    assert!(!rig.pass(LEAVING_MS_MAX - 1000).contains(&Action::Stop));
+    assert!(rig.pass(1000).contains(&Action::Stop));
+
+    let mut rig = Rig::led();
+    rig.node.on_notice();
+    let refuse = |node: &mut Node| (0..1000).for_each(|call| node.on_closed(CallId(call)));
+    assert!(rig.pass_with(3100, refuse).contains(&Action::Stop));
 }

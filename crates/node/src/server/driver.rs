@@ -29,6 +29,8 @@ const SHELL_KILLED: [i32; 2] = [137, 143];
 const BAD_INPUT: i32 = 2;
 /// Keeps a driver that is killed at once, or cannot be started here, from spinning.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// A driver goes to another machine if this one's disk has not taken its files in this time.
+const DISK_WAIT: Duration = Duration::from_secs(15);
 
 /// Runs the driver and reports its end. Dropping this kills the driver and all that it started.
 pub(super) async fn run(
@@ -66,7 +68,7 @@ pub(super) async fn run(
 fn is_machines_fault(error: &io::Error) -> bool {
     let shortages =
         [Errno::NOSPC, Errno::DQUOT, Errno::NOMEM, Errno::AGAIN, Errno::MFILE, Errno::NFILE];
-    let failures = [Errno::ROFS, Errno::IO, Errno::STALE, Errno::UCLEAN];
+    let failures = [Errno::ROFS, Errno::IO, Errno::STALE, Errno::UCLEAN, Errno::TIMEDOUT];
     Errno::from_io_error(error).is_some_and(|it| shortages.contains(&it) || failures.contains(&it))
 }
 
@@ -95,12 +97,18 @@ async fn live(
     startup::prepare(command.as_std_mut())?;
     command.env(DriverRefusal::PIPE_VARIABLE, home.join("refusals"));
     let (for_thread, folder) = (shared.clone(), home.clone());
-    let refusals = tokio::task::spawn_blocking(move || {
-        claim(&folder, incarnation)?;
-        write_files(&for_thread.config, &folder, &driver, &controllers)?;
-        Refusals::create(&folder.join("refusals"))
-    })
-    .await??;
+    let prepare = async {
+        let turn = shared.preparing.clone().lock_owned().await;
+        tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            claim(&folder, incarnation)?;
+            write_files(&for_thread.config, &folder, &driver, &controllers)?;
+            Refusals::create(&folder.join("refusals"))
+        })
+        .await?
+    };
+    let refusals =
+        tokio::time::timeout(DISK_WAIT, prepare).await.map_err(|_| Errno::TIMEDOUT)??;
 
     let (lifeline, killer) = start_group_killer(shared).await?;
     command.process_group(killer.id().unwrap_or_default() as i32).stdin(Stdio::null());

@@ -8,6 +8,7 @@ mod driver;
 mod launcher;
 mod output;
 mod refusals;
+mod spool;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -46,6 +47,8 @@ type Event = Box<dyn FnOnce(&mut Server) + Send>;
 struct Shared {
     config: Config,
     launcher: Launcher,
+    /// Held while a driver's folder is written, even once nobody waits for that any more.
+    preparing: Arc<tokio::sync::Mutex<()>>,
     events: mpsc::Sender<Event>,
 }
 
@@ -108,7 +111,7 @@ pub async fn serve(
     let launcher = Launcher::start().map_err(ServeError::Thread)?;
     let server = Server {
         node: Node::new(hello, &config.controllers, config.workers),
-        shared: Arc::new(Shared { config, launcher, events }),
+        shared: Arc::new(Shared { config, launcher, events, preparing: Arc::default() }),
         store,
         calls: BTreeMap::new(),
         workers: BTreeMap::new(),

@@ -6,13 +6,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use stencil_protocol::node::Printer;
-use tokio::fs::File;
-use tokio::io::AsyncWriteExt;
 use tokio::net::unix::pipe;
 use tokio::process::Command;
 use tokio::task::JoinHandle;
 
 use super::Shared;
+use super::spool::Spool;
 
 const CHUNK_BYTES: usize = 4096;
 /// The most that one child may send to the leader in each window.
@@ -38,8 +37,8 @@ pub(super) fn capture(
     let relay = Relay {
         shared: shared.clone(),
         printer,
+        spool: Spool::to(path.clone()),
         path,
-        file: None,
         window_start: Instant::now(),
         window_bytes: 0,
     };
@@ -114,8 +113,7 @@ struct Relay {
     shared: Arc<Shared>,
     printer: Printer,
     path: PathBuf,
-    /// Opened at the first output, since most workers have none.
-    file: Option<File>,
+    spool: Spool,
     window_start: Instant,
     window_bytes: usize,
 }
@@ -127,6 +125,7 @@ impl Relay {
                 self.pass_on(part).await;
             }
         }
+        self.spool.close().await;
     }
 
     async fn pass_on(&mut self, bytes: &[u8]) {
@@ -134,10 +133,7 @@ impl Relay {
             let printer = self.printer;
             self.shared.tell(move |server| server.node.on_printed(printer, text)).await;
         }
-        // A full disk must not stop the child.
-        if let Err(error) = self.write(bytes).await {
-            tracing::debug!(path = %self.path.display(), %error, "cannot keep a child's output");
-        }
+        self.spool.add(bytes).await;
     }
 
     fn ration(&mut self, bytes: &[u8]) -> Option<String> {
@@ -154,14 +150,5 @@ impl Relay {
             return Some(format!("{text}\n[output cut short; all of it is in {machine}:{path}]"));
         }
         Some(text.into_owned())
-    }
-
-    async fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let file = match &mut self.file {
-            Some(file) => file,
-            none => none.insert(File::options().create(true).append(true).open(&self.path).await?),
-        };
-        file.write_all(bytes).await?;
-        file.flush().await
     }
 }
