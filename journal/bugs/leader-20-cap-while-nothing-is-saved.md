@@ -1,14 +1,16 @@
-# A capped job goes past its cap while no checkpoint can be saved (open)
+# A capped job went past its cap while no checkpoint could be saved
 
 Reports: leader 20.
 
 **How it shows.** With two of four disks full and a cap of 3 s, one failure undid at least 49 s of committed work.
 
-**Cause.** The leader [lets go of the cap](../../docs/checkpoints.md#the-cap-on-lost-work) once it finds that nothing can be saved, as when two checkpoints in a row have failed.
+**Cause.** The leader let go of the cap once it found that nothing could be saved, as when two checkpoints in a row had failed. We had put progress first, although the user had asked for the cap whatever it costs.
 
-**Why it stays.** The cap limits what is committed beyond the saved checkpoint. While that checkpoint cannot move, a job that goes on must pass its cap, and one that keeps its cap must stop, against [promise 9](../../docs/promises.md#9-jobs-progress-with-no-operator).
-We chose to go on, since the work that is lost can be computed again. The job says why nothing is saved, and its cap returns with the next checkpoint.
+**Fix.** The job is held, and says why nothing is saved and what ends the wait. Failed saves are tried again at the usual pace, and not back to back.
+The simulator's audit no longer excuses a job that has ever saved.
 
-**Not tried.** To hold the job instead, always or as an option, would only break the other promise. The argument does not show that the leader lets go only when no checkpoint at all could be saved.
+**Cost.** A capped job stands still while its disks are full, or a third machine is away.
 
-**Test.** `leader/cap_is_dropped_when_saves_fail` among the known issues.
+**What remains.** A job that has never saved, on fewer than three machines, is not held. Otherwise a script with a cap, and every benchmark, would hang on a small cluster.
+
+**Test.** `a_job_keeps_its_cap_while_a_disk_is_full_or_hung_*`, in `controller/src/tests/cap.rs`. It replaces three tests that asked for the old rule.

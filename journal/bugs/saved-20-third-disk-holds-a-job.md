@@ -12,4 +12,4 @@ The cap is lifted, with an event, once a disk that no other can replace has been
 **Cost.** Such pages have two copies for a while, as when a machine is away. Two failing disks of three still hold back a driver that fetches, since they may only be slow, and one copy would put the saved checkpoint at risk.
 A third disk that takes over 35 s longer than the others for any pack cannot be told from a hung one, and suspends the cap until it answers.
 
-**Test.** `a_driver_that_fetches_much_goes_on_without_a_third_disk` and `a_hung_disk_that_nothing_can_replace_*` in `controller/src/tests`, and `an_import_does_not_wait_for_a_full_disk_*` in `checkpoint/tests`.
+**Test.** `a_driver_that_fetches_much_goes_on_without_a_third_disk` in `controller/src/tests`, and `an_import_does_not_wait_for_a_full_disk_*` in `checkpoint/tests`.

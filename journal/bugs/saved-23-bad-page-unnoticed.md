@@ -11,7 +11,7 @@ Reports: saved 23.
 before each acknowledgement, in turns, since a record may have 100 GB. A turn has batches of 32 pages on a machine, and no batch but the first
 begins after a tenth of the time since the last turn, or after 5 s. A record that fits in a turn is read whole.
 
-**What remains.** In a longer record, a page whose three copies all rot between two of its turns is found only at the second.
+**What remained,** until [the whole record was read](three-rotten-copies.md). In a longer record, a page whose three copies all rot between two of its turns is found only at the second.
 
 **Why it remains.** Rot shows only to a reader. If a checkpoint is acknowledged with some page unread since it began, the run in which that page had rotted looks the same, and is acknowledged too.
 More copies, parity or digests change nothing, since they too must be read. So every checkpoint would have to last as long as a reading of the whole record, which grows without bound.
@@ -28,5 +28,5 @@ That is 3 s for each GiB, or five minutes for 100 GB, so we undid it. It would a
 
 **Cost.** A confirmation opens each file of a store. A long record delays each save by a tenth of the interval, or by 5 s, and one batch.
 
-**Test.** `pages_take_turns_*` in `controller/src/tests/confirmation.rs`, `a_store_reports_a_missing_file_*` in `checkpoint/tests`, and
+**Test.** `every_page_is_read_again_*` in `controller/src/tests/confirmation.rs`, `a_store_reports_a_missing_file_*` in `checkpoint/tests`, and
 `a_confirmation_is_answered_once_*` in `node/src/logic/tests.rs`.

@@ -19,6 +19,9 @@ Only the script can make those uploads again, and it takes an operator to run on
 But after 1.6 GiB of uploads the controller's peak memory had grown from 0.1 GB to 4.5 GB, with no bound. That breaks [the limit on a driver's statements](../../docs/threat-model.md), and one job's lost disk would in time kill the controllers of all, so we undid it.
 Going on with one disk [was tried earlier](new-long-history-rested-on-one-machine.md), and stranded the saved checkpoint.
 
+**Weighed again,** once a fix was allowed to cost availability. To hold the driver until a third disk is back ends this case, and the one with changed files. But that is [an earlier bug](saved-28-uploads-with-two-machines.md), and it protects nothing that was called saved:
+the saved checkpoint is whole in both designs. It would trade a wait after the loss of three machines for a wait after the loss of one.
+
 **Not tried.** The cluster could export and resume a submitted job by itself, and so spare the operator in that case. That takes back committed iterations under one name, against promise 3, and needs a folder that all machines reach.
 
 **Test.** `leader/both_provisional_holders_are_lost` and `leader/one_machine_left_holds_an_uploading_job` among the known issues.

@@ -10,7 +10,7 @@ use stencil_protocol::{Incarnation, JobId, Term, Timeouts};
 
 use crate::decisions::DecisionLog;
 use crate::leader::{self, Leader};
-use crate::{Action, Command, ConnId, Now, Outgoing, State, Ticket};
+use crate::{Action, Command, ConnId, Now, Outgoing, State, TICK_MS, Ticket};
 
 /// The replicated state, and the leader's logic while this controller leads.
 ///
@@ -22,6 +22,8 @@ pub struct Controller {
     timeouts: Timeouts,
     state: State,
     now: Now,
+    /// Whether it has ever applied a command that was logged in its own clock's future.
+    is_clock_behind: bool,
     leader: Option<Leader>,
     /// The leader's address, while another leads.
     following: Option<String>,
@@ -55,6 +57,7 @@ impl Controller {
 
     /// Applies the next committed command.
     pub fn on_apply(&mut self, command: Command) {
+        self.is_clock_behind |= command.time_ms > self.now.wall_ms.saturating_add(TICK_MS);
         let applied = self.decisions.apply(&mut self.state, command, self.leader.is_some());
         if let Some(leader) = &mut self.leader {
             leader.on_applied(&self.state, applied);
@@ -90,7 +93,9 @@ impl Controller {
     pub fn on_leading(&mut self, term: Term, incarnation: Incarnation) {
         self.on_following(None);
         let (process, state) = (self.process.clone(), &self.state);
-        self.leader = Some(Leader::new(term, incarnation, process, self.timeouts, self.now, state));
+        let (timeouts, now, is_behind) = (self.timeouts, self.now, self.is_clock_behind);
+        self.leader =
+            Some(Leader::new(term, incarnation, process, timeouts, now, is_behind, state));
         self.announce(&self.process.address.clone());
     }
 

@@ -3,6 +3,6 @@
 from _cargo import judge
 
 judge(
-    "a_slowdown_counts_though_the_leader_dies_and_the_next_ones_clock_is_behind",
+    "a_slowdown_counts_though_the_next_leader_cannot_see_that_its_clock_is_behind",
     "the job passed its cap",
 )

@@ -246,7 +246,7 @@ impl Schedule {
     /// Whether a checkpoint should begin, for any reason.
     pub fn should_begin(&self, now_ms: u64, demand: Demand) -> bool {
         self.is_due(now_ms)
-            || demand.is_held
+            || (demand.is_held && (!self.is_failing() || now_ms >= self.retry_at_ms))
             || demand.is_exporting
             || (demand.is_suspending && !self.is_failing())
             || ((demand.is_saved_lost || demand.is_for_files) && now_ms >= self.retry_at_ms)

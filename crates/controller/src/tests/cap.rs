@@ -36,6 +36,19 @@ fn stalled(every_ms: Option<u64>) -> (World, Driver) {
     (world, driver)
 }
 
+/// The machine of that disk has no worker, so its loss causes no rollback, which would end the checkpoint.
+fn stalled_by_a_spare_machine() -> (World, Driver) {
+    let mut world = World::new(3);
+    world.lose_worker(1);
+    world.run(CAP_MS);
+    run_a_block_a_tick(&mut world);
+    let spec = JobSpec { checkpoint_every_ms: None, work_lost_max_ms: Some(CAP_MS), ..spec("job") };
+    let mut driver = Driver::open(&mut world, spec, 6);
+    driver.iterate(&mut world, 20 * CAP_ITERATIONS);
+    world.machines[1].unsynced = Some(Vec::new());
+    (world, driver)
+}
+
 fn sync(world: &mut World) {
     let packs = world.machines[1].unsynced.take().unwrap();
     packs.into_iter().for_each(|pack| world.store_pack(1, pack));
@@ -75,42 +88,44 @@ fn a_late_checkpoint_holds_the_job_back_across_a_failover_and_says_so() {
 }
 
 #[test]
-fn a_job_goes_on_once_checkpoints_keep_failing() {
-    let (mut world, mut driver) = stalled(None);
-    world.run(2 * CAP_MS);
-    world.machines[1].is_full = true;
-    sync(&mut world);
-    assert!(most_unsaved(&mut world, 5 * CAP_MS) > CAP_ITERATIONS);
-    driver.listen(&mut world);
-    assert!(driver.has_heard("the disk is full") && !is_held(&mut world));
-}
-
-#[test]
-fn a_hung_disk_that_nothing_can_replace_holds_the_job_for_less_than_a_minute() {
-    for hangs_on_reading in [false, true] {
+fn a_job_keeps_its_cap_while_a_disk_is_full_or_hung_and_goes_on_once_that_is_mended() {
+    for (fault, fails_over) in ["is full", "hangs", "hangs on reading"]
+        .into_iter()
+        .flat_map(|it| [(it, false), (it, true)])
+    {
         let (mut world, mut driver) = stalled(None);
-        if hangs_on_reading {
+        let is_full = fault == "is full";
+        if fault == "hangs on reading" {
             world.machines[1].is_slow_to_read = true;
             sync(&mut world);
             while world.machines[1].verifications.is_empty() {
                 world.run(TICK_MS);
             }
-            world.machines[1].unsynced = Some(Vec::new());
         }
-        world.machines[1].is_hung = true;
-        assert!(most_unsaved(&mut world, 30_000) <= CAP_ITERATIONS);
-        assert!(most_unsaved(&mut world, 20_000) > CAP_ITERATIONS, "{hangs_on_reading}");
+        (world.machines[1].is_full, world.machines[1].is_hung) = (is_full, !is_full);
+        world.machines[1].unsynced = (!is_full).then(Vec::new);
+        if fails_over {
+            world.run(TICK_MS);
+            world.fail_over();
+        }
+        assert!(most_unsaved(&mut world, 50_000) <= CAP_ITERATIONS, "{fault}");
         driver.listen(&mut world);
-        assert!(driver.has_heard("has stopped answering"));
+        let cause = if is_full { "the disk is full" } else { "has stopped answering" };
+        assert!(fails_over || driver.has_heard(cause), "{fault}");
+        let Reply::Why(why) = world.ask(Request::Why("job".into())) else { panic!() };
+        assert!(why.contains("is held back") && why.contains("add a machine"), "{why}");
+        let events = world.events("job");
+        let failures =
+            events.iter().filter(|it| matches!(it.kind, EventKind::CheckpointFailed { .. }));
+        assert!(failures.count() < 100, "it tries again without a rest");
 
-        // The cap returns with the disk.
-        (world.machines[1].is_hung, world.machines[1].is_slow_to_read) = (false, false);
+        let held_at = world.job("job").iteration.0;
+        let machine = &mut world.machines[1];
+        (machine.is_full, machine.is_hung, machine.is_slow_to_read) = (false, false, false);
+        machine.unsynced.get_or_insert_default();
         sync(&mut world);
-        driver.iterate(&mut world, 10 * CAP_ITERATIONS);
-        world.run(3 * CAP_MS);
-        world.machines[1].unsynced = Some(Vec::new());
-        assert!(most_unsaved(&mut world, 2 * CAP_MS) <= CAP_ITERATIONS, "{hangs_on_reading}");
-        assert!(is_held(&mut world));
+        assert!(most_unsaved(&mut world, 4 * CAP_MS) <= CAP_ITERATIONS, "{fault}");
+        assert!(world.job("job").iteration.0 > held_at + CAP_ITERATIONS, "{fault}");
     }
 }
 
@@ -187,19 +202,6 @@ fn a_new_leader_whose_clock_is_behind_keeps_the_cap() {
 }
 
 #[test]
-fn a_new_leader_does_not_hold_a_job_that_cannot_save() {
-    for is_full in [false, true] {
-        let (mut world, _driver) = stalled(None);
-        sync(&mut world);
-        world.run(CAP_MS / 8);
-        (world.machines[1].is_full, world.machines[1].is_hung) = (is_full, !is_full);
-        world.machines[1].unsynced = (!is_full).then(Vec::new);
-        world.fail_over();
-        assert!(most_unsaved(&mut world, 50_000) > CAP_ITERATIONS, "{is_full}");
-    }
-}
-
-#[test]
 fn a_new_leader_does_not_hold_a_job_on_two_machines() {
     let (mut world, mut driver) = running(2, |spec| spec.work_lost_max_ms = Some(CAP_MS));
     driver.run(&mut world, 2 * CAP_MS);
@@ -211,16 +213,7 @@ fn a_new_leader_does_not_hold_a_job_on_two_machines() {
 #[test]
 fn a_job_is_not_held_for_a_checkpoint_whose_third_machine_has_gone() {
     for fails_over in [false, true] {
-        // The machine has no worker, so its loss causes no rollback, which would end the checkpoint.
-        let mut world = World::new(3);
-        world.lose_worker(1);
-        world.run(CAP_MS);
-        run_a_block_a_tick(&mut world);
-        let spec =
-            JobSpec { checkpoint_every_ms: None, work_lost_max_ms: Some(CAP_MS), ..spec("job") };
-        let mut driver = Driver::open(&mut world, spec, 6);
-        driver.iterate(&mut world, 20 * CAP_ITERATIONS);
-        world.machines[1].unsynced = Some(Vec::new());
+        let (mut world, _driver) = stalled_by_a_spare_machine();
         assert!(most_unsaved(&mut world, 2 * CAP_MS) <= CAP_ITERATIONS && is_held(&mut world));
 
         world.machines[1].is_up = false;
@@ -239,12 +232,25 @@ fn a_job_is_not_held_for_a_checkpoint_whose_third_machine_has_gone() {
         world.machines[1].unsynced = Some(Vec::new());
         assert!(most_unsaved(&mut world, 2 * CAP_MS) <= CAP_ITERATIONS && is_held(&mut world));
         assert!(world.rollbacks("job").is_empty());
+
+        // Now that the job has saved, the cap stays.
+        world.machines[1].is_up = false;
+        assert!(most_unsaved(&mut world, 3 * CAP_MS) <= CAP_ITERATIONS && is_held(&mut world));
     }
 }
 
 #[test]
-#[ignore = "a known issue, which testing/known_issues runs"]
 fn a_slowdown_counts_though_the_leader_dies_and_the_next_ones_clock_is_behind() {
+    check_slowdown_before_a_failover(|now_ms| now_ms);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_slowdown_counts_though_the_next_leader_cannot_see_that_its_clock_is_behind() {
+    check_slowdown_before_a_failover(|_| 2 * CAP_MS);
+}
+
+fn check_slowdown_before_a_failover(clock_lag_ms: fn(u64) -> u64) {
     let (mut world, mut driver) = slow(None);
     driver.run(&mut world, 200);
     world.run(200);
@@ -253,7 +259,7 @@ fn a_slowdown_counts_though_the_leader_dies_and_the_next_ones_clock_is_behind() 
     let before = world.job("job").iteration;
     driver.iterate(&mut world, 2);
     world.run(2 * CAP_MS);
-    world.clock_lag_ms = world.now_ms;
+    world.clock_lag_ms = clock_lag_ms(world.now_ms);
     world.fail_over();
     world.machines[0].worker.is_stuck = false;
     world.run(CAP_MS / 4);
@@ -337,13 +343,12 @@ fn a_capped_job_without_templates_is_granted_one_block_of_a_new_kind() {
 
 #[test]
 fn no_commit_slips_in_behind_the_acknowledgement_that_brings_the_cap_back() {
-    let (mut world, _driver) = stalled(None);
-    world.machines[1].is_full = true;
-    sync(&mut world);
+    let (mut world, _driver) = stalled_by_a_spare_machine();
+    world.run(2 * CAP_MS);
+    world.machines[1].is_up = false;
     assert!(most_unsaved(&mut world, 3 * CAP_MS) > CAP_ITERATIONS);
-    world.machines[1].is_full = false;
-    world.machines[1].unsynced = Some(Vec::new());
-    world.run(4 * CAP_MS);
+    (world.machines[1].is_up, world.machines[1].conn) = (true, None);
+    world.run(TICK_MS);
 
     sync(&mut world);
     world.machines[1].unsynced = Some(Vec::new());

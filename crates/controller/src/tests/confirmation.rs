@@ -145,19 +145,18 @@ fn a_machine_that_holds_only_pages_must_answer_too() {
 }
 
 #[test]
-fn pages_take_turns_to_be_read_again_and_a_bad_one_is_found() {
+fn every_page_is_read_again_for_a_checkpoint_and_a_bad_one_is_found() {
     let (mut world, mut driver, pages) = with_pages(3);
     world.machines[0].corrupt.extend([pages[0], pages[pages.len() - 1]]);
     assert!((0..3).all(|_| saves(&mut world, &mut driver)));
     assert!(world.machines[0].corrupt.is_empty());
 
-    // With a slow machine, a checkpoint has time for only some of them, and the next goes on.
     world.machines[1].is_slow_to_read = true;
     let reads = world.machines[0].reads;
     assert!(saves(&mut world, &mut driver));
-    assert!(world.machines[0].reads - reads < pages.len() / 2);
+    assert!(world.machines[0].reads - reads >= pages.len());
     world.machines[0].corrupt.extend(pages.iter().step_by(50));
-    assert!((0..15).all(|_| saves(&mut world, &mut driver)));
+    assert!((0..15).any(|_| saves(&mut world, &mut driver)));
     assert!(world.machines[0].corrupt.is_empty());
 }
 
@@ -180,4 +179,21 @@ fn nodes_that_share_a_folder_count_as_one_machine_until_each_has_its_own() {
     (0..3).for_each(|index| start(&mut world, index, &copies[index]));
     world.run(500);
     assert_eq!(world.controller.served_nodes(), 3);
+}
+
+#[test]
+fn no_checkpoint_is_saved_while_every_copy_of_a_page_is_rotten() {
+    for number in [0, 130, 260] {
+        let (mut world, mut driver, pages) = with_pages(3);
+        world.machines[1].is_slow_to_read = true;
+        world.machines.iter_mut().for_each(|machine| machine.corrupt.extend([pages[number]]));
+        driver.run(&mut world, 20);
+        let harmed_at = world.job("job").iteration;
+        let has_saved = (0..500).any(|_| {
+            driver.run(&mut world, 20);
+            world.job("job").checkpoint > Some(harmed_at)
+        });
+        let is_rotten = world.machines.iter().all(|machine| !machine.corrupt.is_empty());
+        assert!(!(has_saved && is_rotten), "a later checkpoint was called saved");
+    }
 }

@@ -3,7 +3,6 @@
 use stencil_model::{FieldId, PartitionId, Slice, Statement};
 use stencil_protocol::status::JobState;
 
-use super::confirmation::with_pages;
 use super::*;
 
 /// Saves on three machines, loses all but `left`, and then uploads more than the history may hold.
@@ -37,23 +36,4 @@ fn a_job_that_uploads_much_outlives_both_provisional_holders() {
     world.run(70_000);
     let state = world.job("job").state;
     assert!(state == JobState::Running, "{state:?}");
-}
-
-/// One of the pages may happen to have its turn first.
-#[test]
-#[ignore = "a known issue, which testing/known_issues runs"]
-fn no_checkpoint_is_saved_while_every_copy_of_a_page_is_rotten() {
-    for number in [0, 130, 260] {
-        let (mut world, mut driver, pages) = with_pages(3);
-        world.machines[1].is_slow_to_read = true;
-        world.machines.iter_mut().for_each(|machine| machine.corrupt.extend([pages[number]]));
-        driver.run(&mut world, 20);
-        let harmed_at = world.job("job").iteration;
-        let has_saved = (0..500).any(|_| {
-            driver.run(&mut world, 20);
-            world.job("job").checkpoint > Some(harmed_at)
-        });
-        let is_rotten = world.machines.iter().all(|machine| !machine.corrupt.is_empty());
-        assert!(!(has_saved && is_rotten), "a later checkpoint was called saved");
-    }
 }

@@ -25,7 +25,7 @@ pub(super) struct Work {
     /// The latest commit, and whether it has yet to be judged.
     committed: Iteration,
     is_commit_new: bool,
-    /// Whether the user has been told of a failure since the last checkpoint was saved.
+    /// Whether the user has been told of a failure, and no checkpoint has been saved yet.
     is_excused: bool,
 }
 
@@ -54,7 +54,7 @@ impl Work {
             EventKind::CheckpointSaved { .. } => {
                 (self.saved, self.is_excused) = (event.iteration, false);
             }
-            EventKind::CheckpointFailed { .. } => self.is_excused = true,
+            EventKind::CheckpointFailed { .. } => self.is_excused = self.saved == Iteration(0),
             EventKind::Resumed { attempt, .. } => {
                 let Self { saved, committed, is_excused, .. } = *self;
                 *self = Self { attempt, saved, committed, is_excused, ..Self::default() };
@@ -110,9 +110,7 @@ impl World {
     /// The job's cap and its unsaved work before `end`, in milliseconds, if that work is too much.
     fn excess(&self, id: JobId, end: Iteration) -> Option<(u64, u64)> {
         let job = &self.audit.jobs[id];
-        // A new leader has only the wall clock to tell it of a slowdown since the last commit.
-        let is_judged = self.log.skews_ms.is_empty() && !job.has_ended;
-        let cap_ms = binding_cap_ms(&self.jobs[&job.name].spec).filter(|_| is_judged)?;
+        let cap_ms = binding_cap_ms(&self.jobs[&job.name].spec).filter(|_| !job.has_ended)?;
         let unsaved = job.work.unsaved_before(end)?;
         (unsaved > cap_ms * MS + TOLERANCE).then_some((cap_ms, unsaved / MS))
     }

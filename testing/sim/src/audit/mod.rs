@@ -7,7 +7,7 @@ mod input_monitor;
 mod liveness;
 mod moves;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
 use stencil_checker::{Fact, JobFact};
@@ -28,6 +28,8 @@ pub(crate) struct Audit {
     /// Applies each entry at the instant that it is committed.
     observer: Controller,
     jobs: Jobs,
+    /// The jobs of the logs that have been set aside.
+    other_jobs: BTreeSet<JobId>,
     packs: disks::Packs,
     /// Since the faults were healed.
     effort: effort::Effort,
@@ -91,6 +93,7 @@ impl Audit {
             moves: Default::default(),
             observer: new_controller(Host(0), Pid(0)),
             jobs: Jobs::default(),
+            other_jobs: BTreeSet::new(),
             packs: disks::Packs::default(),
             effort: Default::default(),
             requests: BTreeMap::new(),
@@ -100,6 +103,12 @@ impl Audit {
     /// One for a new log. Workers go on using the same kernels.
     pub fn for_another_log(&self) -> Self {
         Self { input_monitor: self.input_monitor.clone(), ..Self::new() }
+    }
+
+    /// Notes the jobs that workers may still run, now that this log has replaced that of `earlier`.
+    pub fn succeed(&mut self, earlier: &Self) {
+        let known = earlier.jobs.0.keys().chain(&earlier.other_jobs);
+        self.other_jobs = known.filter(|id| !self.jobs.0.contains_key(id)).copied().collect();
     }
 
     /// Whether a job of this name has ended, and no other is live.
@@ -139,7 +148,7 @@ impl World {
         time: Micros,
     ) {
         // A worker may still run a job of a log that has been set aside.
-        if !self.audit.jobs.0.contains_key(&assignment.job) {
+        if self.audit.other_jobs.contains(&assignment.job) {
             return;
         }
         self.audit_running_ahead(assignment, iteration);

@@ -36,6 +36,7 @@ impl World {
             jobs: replace(&mut self.jobs, stored.jobs),
             history: replace(&mut self.history, stored.history),
         };
+        self.audit.succeed(&earlier.audit);
         self.controller_hosts().for_each(|host| self.boot(host));
         earlier
     }

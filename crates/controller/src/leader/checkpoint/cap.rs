@@ -23,14 +23,18 @@ pub struct LostWorkCap {
     pending: Option<(CheckpointId, u64)>,
     /// The leader's own clock and the wall clock, as last read, if the workers had orders then.
     working_since: Option<(u64, u64)>,
+    /// Whether blocks ran under another leader, for a time that this one cannot know. If so, this is
+    /// the last checkpoint that does not save them.
+    untimed_after: Option<Option<CheckpointId>>,
     is_holding: bool,
 }
 
 impl LostWorkCap {
     /// The count for a new attempt. If that `is_inherited` from another leader, all its time is
     /// taken to be progress. That leader's clock may have been ahead, so the count is at least what
-    /// it last logged, with the time of all the blocks that are not committed.
-    pub fn new(job: &Job, is_inherited: bool, now: Clock) -> Self {
+    /// it last logged, with the time of all the blocks that are not committed. Those may also have
+    /// slowed down unseen. So if the clocks are known to differ, they wait for a checkpoint.
+    pub fn new(job: &Job, is_inherited: bool, is_clock_behind: bool, now: Clock) -> Self {
         let Unsaved { since_saved_ms, since_pending_ms, block_us } = job.run.unsaved;
         let granted_ms = job.run.blocks_ahead().saturating_mul(block_us).div_ceil(1000);
         let since = |began_ms, logged_ms: u64| {
@@ -39,7 +43,13 @@ impl LostWorkCap {
         let saved_ms = job.checkpoints.saved.as_ref().map_or(job.started_ms, |it| it.began_ms);
         let has_unsaved = is_inherited && job.run.sequenced != job.history.base;
         let pending = job.checkpoints.pending.as_ref();
+        let latest = job.events.since(job.events.next().saturating_sub(1));
+        let is_behind = is_clock_behind || latest.iter().any(|it| it.time_ms > now.wall_ms);
+        let is_untimed = is_inherited && is_behind && job.run.blocks_ahead() > 0;
+        let earlier =
+            pending.filter(|it| it.mark.blocks < job.run.sequenced.blocks).map(|it| it.id);
         Self {
+            untimed_after: is_untimed.then(|| earlier.or(job.checkpoints.manifest.saved())),
             limit_ms: binding_cap_ms(&job.spec),
             saved: job.checkpoints.manifest.saved(),
             unsaved_ms: if has_unsaved { since(saved_ms, since_saved_ms) } else { 0 },
@@ -57,13 +67,13 @@ impl LostWorkCap {
     }
 
     /// Decides whether the finished orders before `until` must wait for a checkpoint. `None` means
-    /// that there are none to commit. No job is held unless it `can_save`.
-    pub fn should_hold(&mut self, job: &Job, until: Option<Position>, can_save: bool) -> bool {
+    /// that there are none to commit. No job is held unless its cap `applies`.
+    pub fn should_hold(&mut self, job: &Job, until: Option<Position>, applies: bool) -> bool {
         let run = &job.run;
         let ends_job =
             job.history.finished && run.sequenced == job.history.head && until == Some(run.next);
         let could_hold =
-            until.is_some() && can_save && run.sequenced != job.history.base && !ends_job;
+            until.is_some() && applies && run.sequenced != job.history.base && !ends_job;
         self.is_holding = could_hold && self.room_ms() == Some(0);
         self.is_holding
     }
@@ -80,7 +90,8 @@ impl LostWorkCap {
 
     /// How much more progress the cap allows, if there is one.
     pub fn room_ms(&self) -> Option<u64> {
-        Some(self.limit_ms?.saturating_sub(self.unsaved_ms))
+        let room_ms = self.limit_ms?.saturating_sub(self.unsaved_ms);
+        Some(if self.untimed_after.is_some() { 0 } else { room_ms })
     }
 
     /// The progress that a rollback would undo.
@@ -98,11 +109,20 @@ impl LostWorkCap {
     }
 
     /// The reason for the user, while the job is held back.
-    pub fn why_held(&self) -> Option<String> {
+    pub fn why_held(&self, job: &Job) -> Option<String> {
         let cap = span(self.limit_ms.filter(|_| self.is_holding)?);
+        let remedy = match job.checkpoints.why_not_saved() {
+            Some(why) => format!(
+                "{why}; mend that or add a machine, or export the job and resume it with no cap"
+            ),
+            None if self.untimed_after.is_some() => {
+                "the controllers' clocks differ, so set them".into()
+            }
+            None => "if this recurs, allow more lost work, or use more machines".into(),
+        };
         Some(format!(
             "the job is held back until a checkpoint is saved, so that a failure undoes at most \
-             {cap}; if this recurs, allow more lost work, or use more machines"
+             {cap}; {remedy}"
         ))
     }
 
@@ -122,6 +142,7 @@ impl LostWorkCap {
         let progress_since = |id| self.pending.filter(|it| Some(it.0) == id).map(|(_, ms)| ms);
         if std::mem::replace(&mut self.saved, saved) < saved {
             self.unsaved_ms = progress_since(saved).unwrap_or(self.unsaved_ms);
+            self.untimed_after.take_if(|earlier| *earlier < saved);
             self.is_holding = false;
         }
         self.pending = pending.map(|id| (id, progress_since(pending).unwrap_or(0)));

@@ -123,6 +123,11 @@ impl Checkpointer {
         !self.lacks_stores() && !self.is_leaving_cut_off(state, job)
     }
 
+    /// A job that began on too few machines has never had a checkpoint to be held for.
+    pub fn does_cap_apply(&self, job: &Job) -> bool {
+        job.checkpoints.has_replicated() || !self.has_too_few_machines
+    }
+
     /// Whether the driver must wait for a checkpoint to shorten the history. A job that has never
     /// saved one, and whose few machines cannot even store a provisional one, would wait for ever.
     pub fn is_history_full(&self, job: &Job) -> bool {
@@ -229,7 +234,7 @@ impl Checkpointer {
         now: Clock,
         out: &mut Output,
     ) -> Result<Option<Safety>, &'static str> {
-        let (Some(pending), Some(schedule)) = (&job.checkpoints.pending, &self.schedule) else {
+        let (Some(pending), Some(schedule)) = (&job.checkpoints.pending, &mut self.schedule) else {
             return Ok(None);
         };
         if now.has_heard_all() && inventory.lacks_inherited(&job.checkpoints.manifest) {
@@ -258,6 +263,10 @@ impl Checkpointer {
             true => inventory.provisional_safety(&job.checkpoints.manifest),
             false => self.proof.poll(job, trust_ms, inventory, registry, now.ms, out),
         };
+        // A long record may take longer to read than any timeout.
+        if self.proof.take_progress() && safety.is_none() {
+            schedule.on_unreached(now.ms);
+        }
         if safety.is_none() && schedule.is_overdue(now.ms) {
             return Err("its copies did not reach three machines in time");
         }

@@ -7,10 +7,6 @@ use stencil_protocol::{CheckpointId, ConfirmationId, PackId};
 use crate::leader::{Output, Registry};
 use crate::state::Job;
 
-/// Pages are read again for at most this fraction of the time since their last turn, and at most
-/// for so long. One batch is always read.
-const PAGES_TIME_DIVISOR: u64 = 10;
-const PAGES_TIME_MAX_MS: u64 = 5_000;
 /// To read this much of what a checkpoint inherits costs less than its syncs.
 const INHERITED_BYTES_SMALL: u64 = 16 << 20;
 /// It must also inherit so many times what is new, since that takes room beside the saved checkpoint.
@@ -28,21 +24,20 @@ pub(super) struct Proof {
     reread: Reread,
     /// When a proof that read every pack last ended.
     read_all_at_ms: Option<u64>,
-    /// No further batch of pages begins after this. It is set when the packs have first been read,
-    /// so that a disk with many bad pages does not put one checkpoint off again and again.
-    pages_until_ms: Option<u64>,
-    /// A record may be too long to read for every checkpoint, so its pages take turns. This is the
-    /// page that the next turn begins with, and when the last one ended.
+    /// Every page below this has been read for this checkpoint. That stands when a step is undone, so
+    /// that a disk with many bad pages does not put one checkpoint off again and again.
     next_page: u64,
-    turn_ended_ms: Option<u64>,
+    /// Whether that has risen since the last question.
+    has_read_on: bool,
 }
 
 enum Step {
     /// Three machines must report each pack and page. The pages below this one had their copies.
     Counting { page: u64 },
     /// The holders read these again. Only the last is watched. If it needs a copy that was made
-    /// meanwhile, the other copies may have been read before that one existed.
-    Reading { unverified: Vec<PackId>, turn: Turn, has_new_copy: bool },
+    /// meanwhile, the other copies may have been read before that one existed. Pages are read in
+    /// batches, and the present one ends before `end_page`.
+    Reading { unverified: Vec<PackId>, end_page: u64, has_new_copy: bool },
     /// The holders look for their files, and confirm that they are still there.
     Confirming { call: ReplicaConfirmation, unheard: usize },
 }
@@ -53,24 +48,12 @@ impl Default for Step {
     }
 }
 
-/// The pages that are read again for one checkpoint.
-#[derive(Default)]
-struct Turn {
-    /// How many have been asked for, and the last of them.
-    count: usize,
-    last: Option<u64>,
-}
-
-impl Turn {
-    /// The next pages, if any have yet to be read. They go round from `first`.
-    fn next_batch(&mut self, job: &Job, first: u64, inventory: &Inventory) -> Vec<PackId> {
-        let pages = pages_from(job, first).chain(pages_from(job, 0).take_while(|&it| it < first));
-        let pages = pages.skip(self.count).map(|number| job.checkpoints.manifest.page(number));
-        let batch = inventory.batch_of(pages);
-        self.count += batch.len();
-        self.last = batch.last().map(|page| page.field.0.into()).or(self.last);
-        batch
-    }
+/// The next batch of pages from `first` on, and the page before which it ends.
+fn batch_from(job: &Job, first: u64, inventory: &Inventory) -> (Vec<PackId>, u64) {
+    let batch =
+        inventory.batch_of(pages_from(job, first).map(|it| job.checkpoints.manifest.page(it)));
+    let end = batch.last().map_or(first, |page| u64::from(page.field.0) + 1);
+    (batch, end)
 }
 
 impl Proof {
@@ -95,10 +78,15 @@ impl Proof {
         self.reread == Reread::All
     }
 
+    /// Whether more of the record has been read since the last call.
+    pub fn take_progress(&mut self) -> bool {
+        std::mem::take(&mut self.has_read_on)
+    }
+
     /// Takes the next step if it can, and is `None` until the evidence is complete.
     ///
-    /// If inherited packs are most of the checkpoint, and were read within `trust_ms`, they are not
-    /// read again (`journal/cheap-waits.md`).
+    /// If inherited packs and pages are most of the checkpoint, and were read within `trust_ms`, they
+    /// are not read again (`journal/cheap-waits.md`).
     pub fn poll(
         &mut self,
         job: &Job,
@@ -111,7 +99,7 @@ impl Proof {
         let manifest = &job.checkpoints.manifest;
         if self.checkpoint != manifest.pending() {
             (self.checkpoint, self.step) = (manifest.pending(), Step::default());
-            self.pages_until_ms = None;
+            self.next_page = 0;
         }
         loop {
             self.step = match &mut self.step {
@@ -126,17 +114,19 @@ impl Proof {
                         continue;
                     }
                     let written = inventory.bytes_to_reread(manifest, Reread::Written);
-                    let is_spared = bytes - written
+                    let record =
+                        pages_from(job, 0).count() as u64 * job.history.record.page_bytes();
+                    let is_spared = bytes - written + record
                         > written.saturating_mul(INHERITED_FACTOR_MIN).max(INHERITED_BYTES_SMALL)
                         && self.read_all_at_ms.is_some_and(|at_ms| now_ms - at_ms < trust_ms);
                     self.reread = if is_spared { Reread::Written } else { Reread::All };
-                    let (mut unverified, mut turn) =
-                        (inventory.begin_verification(manifest, self.reread), Turn::default());
-                    unverified.extend(turn.next_batch(job, self.next_page, inventory));
+                    let mut unverified = inventory.begin_verification(manifest, self.reread);
+                    let (pages, end_page) = batch_from(job, self.next_page, inventory);
+                    unverified.extend(pages);
                     registry.tell_nodes(out, inventory.request_verification(manifest, &unverified));
-                    Step::Reading { unverified, turn, has_new_copy: false }
+                    Step::Reading { unverified, end_page, has_new_copy: false }
                 }
-                Step::Reading { unverified, turn, has_new_copy } => match unverified.last() {
+                Step::Reading { unverified, end_page, has_new_copy } => match unverified.last() {
                     Some(&pack) => match inventory.verification_status(manifest, pack) {
                         ConfirmationStatus::Enough(_) => {
                             unverified.pop();
@@ -153,18 +143,16 @@ impl Proof {
                     },
                     None if *has_new_copy => Step::default(),
                     None => {
-                        let rest_ms = now_ms - self.turn_ended_ms.unwrap_or(now_ms);
-                        let share_ms = PAGES_TIME_MAX_MS.min(rest_ms / PAGES_TIME_DIVISOR);
-                        if now_ms < *self.pages_until_ms.get_or_insert(now_ms + share_ms) {
-                            *unverified = turn.next_batch(job, self.next_page, inventory);
+                        self.has_read_on |=
+                            std::mem::replace(&mut self.next_page, *end_page) < *end_page;
+                        if self.reread == Reread::All {
+                            (*unverified, *end_page) = batch_from(job, *end_page, inventory);
                         }
                         if !unverified.is_empty() {
                             let requests = inventory.request_verification(manifest, unverified);
                             registry.tell_nodes(out, requests);
                             continue;
                         }
-                        self.next_page = turn.last.map_or(0, |last| last + 1);
-                        self.turn_ended_ms = Some(now_ms);
                         match safety(job, inventory, self.reread) {
                             Some(_) => begin_confirming(job, inventory, registry, out),
                             None => Step::default(),

@@ -83,7 +83,7 @@ impl Leader {
             led.ranks.on_new_attempt(attempt, is_inherited.then_some(job.run.next));
             led.driver.fetching().into_iter().for_each(|fetching| fetching.restart());
             led.checkpoints.on_new_attempt(job, now);
-            led.cap = LostWorkCap::new(job, is_inherited, now);
+            led.cap = LostWorkCap::new(job, is_inherited, self.is_clock_behind, now);
         }
         if attempt != before || !job.is_running() {
             self.allocator.mark_dirty();
@@ -105,13 +105,13 @@ impl Leader {
             led.cap.count_progress(job, led.ranks.watermark().is_some(), now);
             led.committer.count_logged(now, out);
             led.committer.note_unsaved(led.cap.unsaved_to_log());
-            let can_save = led.checkpoints.can_save(state, job);
+            let applies = led.checkpoints.does_cap_apply(job);
             // An acknowledgement in flight may bring back a cap that was let go. A commit that was
             // proposed now would be applied under that cap, so it must wait to be judged by it.
             let is_cap_returning =
-                led.cap.is_set() && !can_save && led.checkpoints.is_acknowledging(out);
+                led.cap.is_set() && !applies && led.checkpoints.is_acknowledging(out);
             let uncommitted = led.committer.uncommitted(job, &led.ranks);
-            if !led.cap.should_hold(job, uncommitted, can_save) && !is_cap_returning {
+            if !led.cap.should_hold(job, uncommitted, applies) && !is_cap_returning {
                 let expects_patch = job.spec.balance && led.balancer.expects_patch();
                 led.committer.commit(
                     job,
@@ -136,7 +136,7 @@ impl Leader {
         led.driver.serve_fetch(job, &mut led.ranks, out);
         led.checkpoints.update_notices(job, &mut led.notices);
         // It stands from the first hold on, so that a driver hears it once.
-        if let Some(hold) = led.cap.why_held() {
+        if let Some(hold) = led.cap.why_held(job) {
             led.notices.set(Topic::Cap, Some(&hold));
         }
         led.notices

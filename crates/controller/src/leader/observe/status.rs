@@ -149,7 +149,7 @@ impl Leader {
         status.traffic = coordinator.traffic(job, &self.out);
         status.needs_input_files = coordinator.driver.is_saving_for_successor(job, self.now);
         if let Some(policy) =
-            coordinator.cap.why_held().or_else(|| coordinator.checkpoints.policy(job))
+            coordinator.cap.why_held(job).or_else(|| coordinator.checkpoints.policy(job))
         {
             status.checkpoint_policy = policy;
         }

@@ -124,7 +124,7 @@ pub fn own_reason(job: &Job, coordinator: &JobCoordinator, out: &Output) -> Opti
             format!("the job waits for {names} to reconnect, and otherwise will roll back")
         }
         None if ranks.fault().is_some() => "the job is about to roll back".into(),
-        None if let Some(why) = cap.why_held() => why,
+        None if let Some(why) = cap.why_held(job) => why,
         None if !job.run.batches.is_empty() => return None,
         None if driver.awaits_save(job) => {
             "the job waits for a checkpoint, since its driver may then change input files".into()
