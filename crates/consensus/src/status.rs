@@ -141,6 +141,7 @@ fn known_to(names: &[String]) -> String {
 }
 
 impl fmt::Display for Waiting {
+    #[allow(clippy::too_many_lines, reason = "it is a table of sentences")]
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::ToForm(absent) if absent.is_empty() => write!(f, "forming a new cluster"),

@@ -6,7 +6,7 @@ use super::node::Node;
 use super::witnesses::{wait_for_reason, witnessed};
 use crate::raft::messages::{Message, Request};
 use crate::raft::types::Vote;
-use crate::{LogId, Role, Waiting};
+use crate::{LogId, Role};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_old_log_waits_for_a_witness_although_another_node_is_up() {
