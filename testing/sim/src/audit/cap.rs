@@ -25,7 +25,7 @@ pub(super) struct Work {
     /// The latest commit, and whether it has yet to be judged.
     committed: Iteration,
     is_commit_new: bool,
-    /// Whether the user has been told of a failure, and no checkpoint has been saved yet.
+    /// Whether the user has been told of a failure before the first checkpoint, or of a lost record.
     is_excused: bool,
 }
 
@@ -54,7 +54,9 @@ impl Work {
             EventKind::CheckpointSaved { .. } => {
                 (self.saved, self.is_excused) = (event.iteration, false);
             }
-            EventKind::CheckpointFailed { .. } => self.is_excused = self.saved == Iteration(0),
+            EventKind::CheckpointFailed { ref reason, .. } => {
+                self.is_excused |= self.saved == Iteration(0) || reason.contains("job's record");
+            }
             EventKind::Resumed { attempt, .. } => {
                 let Self { saved, committed, is_excused, .. } = *self;
                 *self = Self { attempt, saved, committed, is_excused, ..Self::default() };

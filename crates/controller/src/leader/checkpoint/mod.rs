@@ -123,9 +123,11 @@ impl Checkpointer {
         !self.lacks_stores() && !self.is_leaving_cut_off(state, job)
     }
 
-    /// A job that began on too few machines has never had a checkpoint to be held for.
+    /// A job that began on too few machines has never had a checkpoint to be held for. One whose
+    /// record is lost may never have another, and can only finish.
     pub fn does_cap_apply(&self, job: &Job) -> bool {
-        job.checkpoints.has_replicated() || !self.has_too_few_machines
+        let is_beyond_saving = job.checkpoints.lost_pages.is_some() && self.lacks_stores();
+        (job.checkpoints.has_replicated() || !self.has_too_few_machines) && !is_beyond_saving
     }
 
     /// Whether the driver must wait for a checkpoint to shorten the history. A job that has never
