@@ -596,3 +596,13 @@ So a case that a file says remains may have ended, and a script that it names in
 - [Nodes that shared no group with the user ignored that user's umask](umask-without-a-common-group.md)
 - [A woken worker of a log that was given up overwrote a later job's results](worker-of-a-given-up-log-writes.md)
 - [A job that used NetCDF was refused after an upgrade](packages-place-refuses-a-rerun.md)
+- [A new leader whose clock was behind let a slowed job pass its cap](cap-with-a-wrong-clock.md)
+- [A request that no node had recorded was accepted, and then lost](commit-without-witnesses.md)
+- [Empty controllers, or a cut-off rack, led with no node](controllers-lead-with-no-nodes.md)
+- [A submission that went to a node with a hung disk never started](hung-disk-holds-a-submission.md)
+- [A hung disk stopped a submitted script that printed](hung-disk-stops-a-script.md)
+- [SIGTERM to a node cost a rollback if no controller led for 3 s](notice-with-no-leader.md)
+- [The simulator's audit skipped the tasks of any job that it did not know](simulator-skipped-unknown-jobs.md)
+- [A controller that was resumed from a snapshot of its memory could lose commits](snapshot-of-a-controllers-memory.md)
+- [A checkpoint was called saved although a page of its record had rotted everywhere](three-rotten-copies.md)
+- [`recover` and `--trust-disk` lost commits of which the nodes knew](trusted-old-log.md)

@@ -123,6 +123,13 @@ impl Checkpointer {
         !self.lacks_stores() && !self.is_leaving_cut_off(state, job)
     }
 
+    /// A job that began on too few machines has never had a checkpoint to be held for. One whose
+    /// record is lost may never have another, and can only finish.
+    pub fn does_cap_apply(&self, job: &Job) -> bool {
+        let is_beyond_saving = job.checkpoints.lost_pages.is_some() && self.lacks_stores();
+        (job.checkpoints.has_replicated() || !self.has_too_few_machines) && !is_beyond_saving
+    }
+
     /// Whether the driver must wait for a checkpoint to shorten the history. A job that has never
     /// saved one, and whose few machines cannot even store a provisional one, would wait for ever.
     pub fn is_history_full(&self, job: &Job) -> bool {
@@ -229,7 +236,7 @@ impl Checkpointer {
         now: Clock,
         out: &mut Output,
     ) -> Result<Option<Safety>, &'static str> {
-        let (Some(pending), Some(schedule)) = (&job.checkpoints.pending, &self.schedule) else {
+        let (Some(pending), Some(schedule)) = (&job.checkpoints.pending, &mut self.schedule) else {
             return Ok(None);
         };
         if now.has_heard_all() && inventory.lacks_inherited(&job.checkpoints.manifest) {
@@ -258,6 +265,10 @@ impl Checkpointer {
             true => inventory.provisional_safety(&job.checkpoints.manifest),
             false => self.proof.poll(job, trust_ms, inventory, registry, now.ms, out),
         };
+        // A long record may take longer to read than any timeout.
+        if self.proof.take_progress() && safety.is_none() {
+            schedule.on_unreached(now.ms);
+        }
         if safety.is_none() && schedule.is_overdue(now.ms) {
             return Err("its copies did not reach three machines in time");
         }
