@@ -606,3 +606,7 @@ So a case that a file says remains may have ended, and a script that it names in
 - [A controller that was resumed from a snapshot of its memory could lose commits](snapshot-of-a-controllers-memory.md)
 - [A checkpoint was called saved although a page of its record had rotted everywhere](three-rotten-copies.md)
 - [`recover` and `--trust-disk` lost commits of which the nodes knew](trusted-old-log.md)
+- [Pages piled up beside an older checkpoint](pages-pile-up-beside-a-refuge.md)
+- [The older checkpoint was let go before the newer one's pages were copied](refuge-goes-before-the-pages.md)
+- [An upgrade from 2c8e4fa failed jobs that read NetCDF or captured a dataclass](upgrade-fails-ordinary-kernels.md)
+- [A woken MPI rank overwrote the next job's results](woken-rank-of-another-job.md)

@@ -8,7 +8,7 @@ Found by an independent tester (a model), on the operator's tools.
 
 **Fix.** Hosts read that layout too (`_earlier/images.py`). Stored clusters with unsaved launches now show any later change.
 
-**What remains.** An old image with set-up functions, changed packages, settings of other libraries, environment variables, mapped files or compiled modules still fails its job. The error now says to export and resume it.
+**What remains.** An old image with set-up functions, changed packages, settings of other libraries, the whole environment, mapped files or compiled modules still fails its job. The error now says to export and resume it.
 
 **Cost.** None.
 

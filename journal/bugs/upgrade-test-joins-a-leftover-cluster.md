@@ -13,4 +13,4 @@ The next run replaced the folder under the live cluster, and `stencil up` found 
 
 **Not explained.** Once, on a loaded machine, an output of a job of 2c8e4fa showed the records 3 and 5, and not all five, after that job had given the right answer.
 The stored outputs of the submitted job and the failed job hold just those two, so a leftover cluster may be the cause. But none of the four failures above looked like it,
-and 16 runs under load did not repeat it. Reading the code showed no way for a job to finish before its records are shown. The assertion now names the job and its state.
+and 16 runs under load did not repeat it. Nor did 230 jobs on that stored cluster whose processes were paused at random, or 39 of an independent tester (a model). Reading the code showed no way for a job to finish before its records are shown. The assertion now names the job and its state.

@@ -6,7 +6,7 @@ import signal
 import pytest
 from leaks import logged
 from mpi_lab import build, build_loop, running
-from support import PATIENCE_S, Cluster, wait_for
+from support import PATIENCE_S, Cluster, children, is_running, wait_for
 
 
 def assert_counts_from_zero(text):
@@ -156,3 +156,30 @@ def test_no_unread_variable_reaches_an_export_or_the_log(tmp_path, monkeypatch):
         running(cluster, tmp_path, "--resume-from", export) as job,
     ):
         assert job.end() == "first first second dummy-3 1"
+
+
+def test_a_woken_rank_of_a_cancelled_job_leaves_the_next_jobs_files(own_cluster, tmp_path):
+    waits = """
+    if (!mkdir("first", 0777)) while (access("go", F_OK)) usleep(1000);
+    int file = creat("result", 0666);
+    write(file, access("go", F_OK) ? "new" : "old", 3), close(file);
+    if (!access("go", F_OK)) _exit(1)"""
+    build_loop(tmp_path, before=waits)
+    with running(own_cluster, tmp_path, "--use-workers", 1, ranks=1) as job:
+        wait_for((tmp_path / "first").exists)
+        [rank] = job.ranks()
+        [worker] = (it for it in own_cluster.pids("worker") if rank in children(it))
+        [node] = (it for it in own_cluster.pids("node") if worker in children(it))
+        try:
+            for pid in node, worker, rank:
+                os.kill(pid, signal.SIGSTOP)
+            own_cluster.run("cancel", "job")
+            (tmp_path / "end").touch()
+            own_cluster.run("mpirun", "--name", "next", "-n", 1, "./model", cwd=tmp_path)
+            (tmp_path / "go").touch()
+            os.kill(rank, signal.SIGCONT)
+            wait_for(lambda: not is_running(rank))
+        finally:
+            for pid in node, worker:
+                os.kill(pid, signal.SIGCONT)
+    assert job.text("result") == "new"

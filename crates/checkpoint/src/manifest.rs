@@ -59,6 +59,9 @@ pub struct Manifest {
     /// Newer refuges, from other losses.
     #[serde(default, deserialize_with = "stencil_formats::since::<5, _, _>")]
     later_refuges: Vec<(Box<Manifest>, BTreeSet<CorrelatedLoss>)>,
+    /// In a refuge, the number of pages that its record has.
+    #[serde(default, deserialize_with = "stencil_formats::since::<5, _, _>")]
+    pages_end: Option<u64>,
 }
 
 /// The place of a checkpoint's or a page's id in the one sequence from which both are taken.
@@ -249,10 +252,11 @@ impl Manifest {
 
     /// Keeps the fallback, or else the saved checkpoint, as the refuge from these losses. Returns
     /// false if that holds nothing.
-    pub fn keep_as_refuge(&mut self, losses: BTreeSet<CorrelatedLoss>) -> bool {
+    pub fn keep_as_refuge(&mut self, losses: BTreeSet<CorrelatedLoss>, pages: u64) -> bool {
         let mut earlier = Self { refuge: None, later_refuges: Vec::new(), ..self.clone() };
         earlier.fall_back();
         earlier.roll_back();
+        earlier.pages_end = Some(pages);
         match self.refuge {
             _ if earlier.sources.is_empty() => return false,
             None => self.refuge = Some((earlier.into(), losses)),
@@ -347,7 +351,9 @@ impl Manifest {
     /// checkpoint, or they are a page of the record that is still needed.
     pub(crate) fn uses(&self, field: FieldId, checkpoint: CheckpointId) -> bool {
         if self.is_own_page(field, checkpoint) {
-            return !self.skipped_pages.contains(&field.0.into());
+            let number = field.0.into();
+            return !self.skipped_pages.contains(&number)
+                && self.pages_end.is_none_or(|it| number < it);
         }
         self.sources.get(&field) == Some(&checkpoint)
             || matches!(&self.fallback, Some((_, all)) if all.get(&field) == Some(&checkpoint))

@@ -29,7 +29,8 @@ use stencil_model::{
 pub use files::fuzzing;
 pub use files::{
     AttemptCheck, FileRequest, KeptFiles, check_attempts_with, delete_copies,
-    for_drivers as copies, is_current, list_copies_in, mark_copies_as_of, store_of_marks,
+    for_drivers as copies, is_current, is_over, list_copies_in, mark_copies_as_of, mark_store,
+    store_of_marks,
 };
 pub use native::{Bundle, DriverContext, NativeConfig, SetupCall, instruction_levels};
 pub use platform::Platform;

@@ -28,6 +28,7 @@ pub mod nameless;
 #[cfg(target_arch = "x86_64")]
 mod names;
 mod needs;
+mod neighbours;
 mod notes;
 mod outputs;
 mod plan;
@@ -52,6 +53,7 @@ pub use exports::{check_descent, forget, generation_of, number_attempt, number_r
 pub use mailbox::{Mailbox, Variables};
 pub use merging::prune;
 pub use needs::note_needs;
+pub use neighbours::fence_neighbours;
 pub use plan::would_put_back;
 pub use recorder::Recorder;
 pub use undo::roll_back;

@@ -184,6 +184,17 @@ impl Ranks {
             files::check_descent(folder, job, saved_by.unwrap_or(attempt), epoch)?;
             // The files of a rank that may be alive would have to be copied.
             spawn::after_kills(|| ());
+            files::fence_neighbours(
+                folder,
+                job,
+                stencil_kernels::mark_store,
+                |job, attempt, store| {
+                    // A store under another account than its driver's lists the id's complement.
+                    let is_over =
+                        |job| stencil_kernels::is_over(Lineage { job, attempt, ..lineage }, store);
+                    is_over(job) && is_over(!job)
+                },
+            )?;
             files::roll_back(folder, job, attempt, epoch)?;
         }
         self.mailbox.iter().try_for_each(|it| it.take_marks(folder, job, attempt))?;

@@ -28,11 +28,18 @@ impl Gate {
         unless(ErrorKind::NotFound, fs::remove_file(&self.0))
     }
 
+    /// Closes it, but leaves its name in use.
+    pub fn wall_up(&self) -> io::Result<()> {
+        let draft = self.0.with_file_name(format!("wall-{}", std::process::id()));
+        unless(ErrorKind::AlreadyExists, symlink("nowhere", &draft))?;
+        unless(ErrorKind::NotFound, fs::rename(draft, &self.0))
+    }
+
     /// Fails if the gate is closed.
     pub fn check(&self) -> io::Result<()> {
         // NFS refreshes what it knows of a folder when that is opened.
         self.0.parent().map(File::open).transpose()?;
-        self.0.symlink_metadata().map(drop)
+        self.0.metadata().map(drop)
     }
 
     /// The way through the gate to an absolute path. Never give it to `create_dir_all`, which would

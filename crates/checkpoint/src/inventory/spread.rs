@@ -81,10 +81,16 @@ impl Inventory {
         self.risks(manifest.pending_packs(), |it| !self.drained.contains(it))
     }
 
-    /// The same for the saved checkpoint, unless it lacks copies. A drained machine still has its own.
-    pub fn risks_of_saved(&self, manifest: &Manifest) -> Option<BTreeSet<CorrelatedLoss>> {
-        let is_whole = manifest.saved_packs().all(|pack| self.is_replicated(pack));
-        is_whole.then(|| self.risks(manifest.saved_packs(), |_| true))
+    /// The same for the saved checkpoint and these pages of its record, unless they lack copies. A
+    /// drained machine still has its own.
+    pub fn risks_of_saved(
+        &self,
+        manifest: &Manifest,
+        pages: u64,
+    ) -> Option<BTreeSet<CorrelatedLoss>> {
+        let kept = (0..pages).filter(|it| !manifest.skipped_pages().contains(it));
+        let packs = || manifest.saved_packs().chain(kept.clone().map(|it| manifest.page(it)));
+        packs().all(|pack| self.is_replicated(pack)).then(|| self.risks(packs(), |_| true))
     }
 
     /// Whether this loss would spare some machine that takes copies.

@@ -134,3 +134,25 @@ fn packs_and_pages_are_copied_to_a_durable_machine_that_joins_or_takes_over() {
         assert!(world.holders(page).contains(&durable));
     }
 }
+
+#[test]
+fn a_page_that_a_preemption_would_take_is_a_risk_of_the_checkpoint() {
+    let mut world = World::of((0..4).map(|it| domain(it, it == 0)).collect());
+    world.save(&[0]);
+    (1..4).for_each(|it| world.store(it, world.manifest.page(0)));
+    let risks = |pages| world.inventory.risks_of_saved(&world.manifest, pages);
+    assert_eq!(risks(0), Some([].into()));
+    assert_eq!(risks(1), Some([CorrelatedLoss::Preemptible].into()));
+}
+
+#[test]
+fn a_refuge_keeps_only_its_own_pages() {
+    let mut world = World::of((0..4).map(|it| domain(it, it == 0)).collect());
+    world.save(&[0]);
+    assert!(world.manifest.keep_as_refuge([CorrelatedLoss::Preemptible].into(), 1));
+    let pages = [0, 1].map(|it| world.manifest.page(it));
+    pages.into_iter().for_each(|it| world.store(0, it));
+    world.manifest.skip_pages(0..2);
+    world.settle(0);
+    assert_eq!(pages.map(|it| world.holders(it)), [vec![0], vec![]]);
+}

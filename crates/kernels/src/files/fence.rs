@@ -159,12 +159,10 @@ impl Fence {
             return Ok(());
         };
         for (job, other) in stores::beside(store) {
-            // An unknown job is another cluster's, or else one of a log that was given up.
-            let if_unknown = stores::is_of_own_cluster(&other).then_some(false);
-            let answers = stores::attempts(&other).into_iter().map_while(|attempt| {
-                Some((attempt, check(Lineage { job, attempt, ..lineage }).or(if_unknown)?))
-            });
-            answers.filter(|it| !it.1).try_for_each(|it| stores::abandon(&other, it.0))?;
+            let is_over =
+                |&attempt: &u32| is_over(check, Lineage { job, attempt, ..lineage }, &other);
+            let mut ended = stores::attempts(&other).into_iter().filter(is_over);
+            ended.try_for_each(|it| stores::abandon(&other, it))?;
         }
         let mut done = DONE.lock();
         done.retain(|it| it.0 == key.0);
@@ -178,6 +176,12 @@ impl Fence {
         std::mem::take(&mut self.holds).keys().for_each(|lock| _ = fs::remove_file(lock));
         self.name = None;
     }
+}
+
+/// Whether an attempt of another job, which has used `store`, is known to be over.
+pub fn is_over(check: &AttemptCheck, other: Lineage, store: &Path) -> bool {
+    // An unknown job is another cluster's, or else one of a log that was given up.
+    check(other).map_or_else(|| stores::is_of_own_cluster(store), |is_current| !is_current)
 }
 
 fn await_release(lock: &Path) -> io::Result<()> {

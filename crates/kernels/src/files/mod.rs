@@ -32,5 +32,7 @@ pub(crate) use self::monitor::Occasion;
 pub(crate) use self::observed::Observed;
 pub use self::request::FileRequest;
 pub(crate) use self::stores::forget_copies;
-pub use self::stores::{delete_copies, list_copies_in, mark_copies_as_of, store_of_marks};
-pub use self::thread::{check_attempts_with, is_current};
+pub use self::stores::{
+    delete_copies, list_copies_in, mark_copies_as_of, mark_store, store_of_marks,
+};
+pub use self::thread::{check_attempts_with, is_current, is_over};

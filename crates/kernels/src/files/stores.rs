@@ -39,6 +39,11 @@ pub fn mark_copies_as_of(cluster: impl std::fmt::Display) {
     _ = CLUSTER_MARK.set(format!("cluster-{cluster}"));
 }
 
+/// Notes that a worker of this one's cluster uses a job's store.
+pub fn mark_store(store: &Path) {
+    CLUSTER_MARK.get().inspect(|it| _ = symlink("-", store.join(it)));
+}
+
 /// Whether a worker of this one's cluster has used `store`, under whichever log.
 pub fn is_of_own_cluster(store: &Path) -> bool {
     CLUSTER_MARK.get().is_some_and(|it| store.join(it).is_symlink())
@@ -250,8 +255,8 @@ pub fn make_folder(store: &Path, folder: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     if !is_trusted(store) {
         return Err(io::ErrorKind::PermissionDenied.into());
-    } else if let Some(mark) = job_of(store).and(CLUSTER_MARK.get()) {
-        _ = symlink("-", store.join(mark));
+    } else if job_of(store).is_some() {
+        mark_store(store);
     }
     Ok(())
 }

@@ -61,6 +61,11 @@ pub fn is_current(lineage: Lineage) -> bool {
     Fence::new(CHECK.with_borrow(Clone::clone)).confirm(lineage).is_ok()
 }
 
+/// Whether an attempt of another job, which has used `store`, is known to be over.
+pub fn is_over(other: Lineage, store: &std::path::Path) -> bool {
+    CHECK.with_borrow(Clone::clone).is_some_and(|it| super::fence::is_over(&it, other, store))
+}
+
 fn existing() -> Option<Rc<Observation>> {
     // A library's destructors may run after this thread's own.
     OWN.try_with(|own| own.borrow().clone()).ok()?

@@ -162,7 +162,9 @@ impl Leader {
             if let Some(logged) = job.checkpoints.risks()
                 && (is_repaired || logged.iter().any(|it| self.inventory.can_avoid(it)))
                 && let Some(saved) = job.checkpoints.replicated()
-                && let Some(risks) = self.inventory.risks_of_saved(&job.checkpoints.manifest)
+                && let Some(risks) = self
+                    .inventory
+                    .risks_of_saved(&job.checkpoints.manifest, job.history.record.stored_pages())
                 && !risks.is_superset(logged)
             {
                 // A holder that is only away still has its copies.

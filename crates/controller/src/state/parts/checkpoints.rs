@@ -160,8 +160,10 @@ impl Checkpoints {
     }
 
     pub fn keep_refuge(&mut self, refuge: Refuge, losses: BTreeSet<CorrelatedLoss>) {
+        let record = refuge.contents.description.record.as_ref();
+        let pages = record.map_or(0, |it| it.bytes.div_ceil(it.page_bytes.into()));
         match self.refuge {
-            _ if !self.manifest.keep_as_refuge(losses) => {}
+            _ if !self.manifest.keep_as_refuge(losses, pages) => {}
             None => self.refuge = Some(refuge.into()),
             Some(_) => self.later_refuges.push(refuge.into()),
         }
