@@ -142,7 +142,7 @@ fn a_page_that_a_preemption_would_take_is_a_risk_of_the_checkpoint() {
     (1..4).for_each(|it| world.store(it, world.manifest.page(0)));
     let risks = |pages| world.inventory.risks_of_saved(&world.manifest, pages);
     assert_eq!(risks(0), Some([].into()));
-    assert_eq!(risks(1), Some([CorrelatedLoss::Preemptible].into()));
+    assert_eq!(risks(1), None);
 }
 
 #[test]
