@@ -8,8 +8,10 @@
 
 **Fix.** Copies lie on their file's own file system. Paths are resolved through the links as the run has left them. A folder whose entries differ is listed from a stand-in, one that is renamed is copied, and a change to one's mode goes to a dummy. New files in a renamed folder are known by their inodes.
 
+**A second tester** (a model) then changed a real file through a new hard link, and missed an output's new parent folders. Such a link now becomes a copy at its first change, and those folders are made.
+
 **Not chosen.** Making new files private too would need no marks and no clean-up. But sockets, the dynamic linker and static programs are not observed, and would not find them.
 
-**What remains.** A listing through an open descriptor shows the real folder's names.
+**What remains.** A listing through an open descriptor shows the real folder's names, and `fchmod` through one reaches the real file.
 
 **Test.** `test_links_and_folders_are_copied_too` in `python/tests/test_checked_files.py`, on one disk and on two.

@@ -52,6 +52,8 @@ from pathlib import Path
 import stencil
 
 out = Path(sys.argv[1])
+os.link(out / "kept/file", out / "kept/twin")
+(out / "kept/twin").write_text("new")
 (out / "draft").write_text("new")
 os.replace(out / "answer", out / "answer.bak")
 os.replace(out / "draft", out / "answer")
@@ -64,6 +66,8 @@ shutil.rmtree(out / "gone")
 with stencil.Job() as job:
     job.launch(lambda u: None, stencil.write(u := job.grid((4,), (2,)).field("u")))
     job.output(out / "u.zarr", u).write()
+    job.output(out / "kept/new/u.zarr", u).write()
+(out / "kept/new/notes").touch()
 assert glob.glob(f"{out}/*.zarr/zarr.json") == [f"{out}/u.zarr/zarr.json"]
 kinds = {it.name: it.is_dir(follow_symlinks=False) for it in os.scandir(out)}
 assert sorted(it for it in kinds if kinds[it]) == ["done", "kept", "older", "u.zarr"]

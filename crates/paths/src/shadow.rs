@@ -47,6 +47,12 @@ pub(crate) fn resolve(path: &Path) -> PathBuf {
 /// are not all observed.
 pub fn private_place(path: &Path) -> io::Result<Option<PathBuf>> {
     let Some(shadow) = SHADOW.as_ref().filter(|it| !it.holds(path)) else { return Ok(None) };
+    let missing = path.ancestors().skip(1).take_while(|it| !shadow.place(it).exists());
+    for folder in Vec::from_iter(missing).into_iter().rev() {
+        fs::create_dir_all(
+            shadow.private(Access::MakeFolder, folder)?.as_deref().unwrap_or(folder),
+        )?;
+    }
     let copy = shadow.make_room(path)?;
     shadow.mark("covered", path);
     Ok(Some(copy))
@@ -216,8 +222,23 @@ impl Shadow {
         let place = private.as_deref().unwrap_or(path);
         if access == Access::MoveAway && !place.is_symlink() {
             self.mark_moved(place);
+        } else if (Access::Adjust..=Access::Replace).contains(&access) {
+            self.part_from_real(place)?;
         }
         Ok(private)
+    }
+
+    /// Replaces a run's new name for a file from before the check by a copy.
+    fn part_from_real(&self, place: &Path) -> io::Result<()> {
+        let born = |status: &fs::Metadata| status.created().or_else(|_| status.modified());
+        if let Ok(status) = place.symlink_metadata()
+            && (status.is_file() && status.nlink() > 1)
+            && born(&status)? <= born(&self.0.metadata()?)?
+        {
+            let draft = place.with_file_name(self.name());
+            fs::copy(place, &draft).and_then(|_| fs::rename(draft, place))?;
+        }
+        Ok(())
     }
 
     /// Finds a place for the first change to a path.
