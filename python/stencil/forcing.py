@@ -41,6 +41,7 @@ class Options:
     variable: str
     time_units: str | None
     calendar: str | None
+    file_calendar: str | None
     span: tuple[Time, Time] | None
     period: Time | None
     gap_max: Time | None
@@ -176,8 +177,8 @@ def _timeline(
     """Reads the files' times, and refuses any gap. Also says whether they count from one date."""
     if options.method not in get_args(Method):
         raise BadInput(f"`method` is one of {get_args(Method)}, not {options.method!r}")
-    units, calendar = options.time_units, options.calendar
-    series, has_epoch = Series.scan(paths, options.variable, records, axes, units, calendar)
+    counting = options.time_units, options.calendar, options.file_calendar
+    series, has_epoch = Series.scan(paths, options.variable, records, axes, *counting)
     period, gap_max = (
         None if it is None else series.clock.duration(it, f"`{option}`")
         for option, it in (("period", options.period), ("gap_max", options.gap_max))

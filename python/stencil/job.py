@@ -23,6 +23,7 @@ from stencil._io.axes import Axes
 from stencil._io.cf import Time
 from stencil._io.description import Options
 from stencil._io.tiling import FOLD_SLACK, ONE_GRID, Tiling
+from stencil._io.twins import Twins
 from stencil._io.variables import Levels
 from stencil._lints import stalls, syntax
 from stencil._mesh.connectivity import Connectivity, On
@@ -127,6 +128,7 @@ class Job(JobCore):
         self._outputs, self._grids, self._fields = [], [], {}
         self._heirs = [Dropped(self)] if self._native.exported_place() else []
         self._subsets: dict[frozenset[int], Subset] = {}
+        self._twins: dict[tuple[int, ...], Twins] = {}
         self._loop_copies: builtins.list[Any] = []
         self._is_open, self._process = True, os.getpid()
         self._state, self._follower = "running", notebook.follower(self)
@@ -228,10 +230,12 @@ class Job(JobCore):
         tiling = tiling.for_fold(thickness) if fold else tiling
         if self._recorder:
             tiling = self._recorder.on_grid(tiling, thickness, mask is not None)
-        axes = Axes(len(tiling.shape))
+        twins = self._twins.setdefault(tiling.shape, Twins())
+        axes = twins.undeclared(len(tiling.shape))
         if dims or coords:
             axes = Axes.declared(tiling.shape, dims or tuple(coords or ()), coords or {})
         grid = Grid(self, tiling, halo, periodic, fold, corners, star, mask, ghosts, axes, cost)
+        twins.add(axes, is_declared=bool(dims or coords))
         self._label_fields()
         return grid
 

@@ -266,6 +266,7 @@ class Grid(Topology, GridCore):
         variable: str | None = None,
         time_units: str | None = None,
         calendar: str | None = None,
+        file_calendar: str | None = None,
         span: tuple[Time, Time] | None = None,
         period: Time | None = None,
         gap_max: Time | None = None,
@@ -292,7 +293,9 @@ class Grid(Topology, GridCore):
             time_units: What the script's times count, such as "seconds since 1958-01-01". By
                 default they count what the files' do, if those agree.
             calendar: The model's CF calendar; by default the files'. Records keep their dates, and
-                those whose dates it lacks are left out. A file that names no calendar has this one.
+                those whose dates it lacks are left out.
+            file_calendar: That of files that name none. It is needed if their dates would differ
+                between the standard calendar and the model's.
             span: The run's first and last time. Files that do not reach them are refused now.
             period: The time after which the records repeat, as those of a climatology do.
             gap_max: The longest time between two records; by default 1.5 times the usual one.
@@ -306,7 +309,7 @@ class Grid(Topology, GridCore):
         layout = self._lay_out(name, dims, extra, faces, point, vector, halo, ghosts=False)
         names = _with_faces(dims or (() if extra else self._axes.dims), layout.split, faces)
         target = Target(name, layout, np.dtype(dtype).name, tuple(names))
-        times = time_units, calendar, span, period, gap_max, method
+        times = time_units, calendar, file_calendar, span, period, gap_max, method
         options = Options(variable or name, *times, weights, fill, align)
         with self._axes.undone_on_error():
             return Forcing(self, files, target, options)

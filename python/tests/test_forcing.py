@@ -195,7 +195,8 @@ def test_each_file_is_decoded_and_aligned_by_itself(job):
 )
 def test_calendars(grid, own, models, march):
     dataset(WIND, range(56, 68), **({"calendar": own} if own else {})).to_netcdf("wind.nc")
-    wind = grid.forcing("wind.nc", "wind", calendar=models, time_units="hours since 2000-03-01")
+    calendars = {"calendar": models, "file_calendar": "standard"}
+    wind = grid.forcing("wind.nc", "wind", time_units="hours since 2000-03-01", **calendars)
     same(wind.at(0).fetch(), WIND[march])
     same(wind.at(date(2000, 3, 2)).fetch(), WIND[march + 1])
     # A model that has no leap day skips its record.

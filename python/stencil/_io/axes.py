@@ -83,11 +83,14 @@ class Axes(KnownAxes):
     """The further axes that the fields of several grids had in those launches."""
     is_centred: bool = False
     """Whether arrays must lie at its very points, and may not be staggered from them."""
+    twins: Callable[[], Sequence[Axes]] = tuple
+    """If it was declared with no labels, those of the job's other grids of its shape. The script
+    may or may not take those for its own, so nothing may depend on that."""
     _orders: dict[tuple[Any, ...], str] = field(default_factory=dict)
 
     def __getstate__(self) -> dict[str, Any]:
         # A kernel captures it if only workers see a file, and a rerun is compared by that.
-        unused = {"partners", "shared_levels", "_orders"}
+        unused = {"partners", "shared_levels", "twins", "_orders"}
         unused |= {name for name in ("assumed", "is_centred") if not vars(self)[name]}
         return {name: it for name, it in vars(self).items() if name not in unused}
 
@@ -149,6 +152,7 @@ class Axes(KnownAxes):
         self._learn(labels, guided)
         if self._extent != known:
             self._check_agreement(what)
+            self._check_twins(labels, own_dims, guided, what)
         return guided
 
     def assume(self, assumption: Assumption) -> None:
@@ -162,6 +166,8 @@ class Axes(KnownAxes):
     def fit(self, labels: Labels, what: str, is_centred: bool) -> Alignment:
         """Matches the cells of some weights to the grid, which is then bound to their places."""
         alignment = self._guided(labels, self.dims, what, ())
+        if not self.landmarks:
+            self._check_twins(labels, self.dims, alignment, what)
         laid = labels.rearranged(alignment.order, alignment.picks)
         if why := self._objection(assumption := Assumption(laid, what, (), True, is_centred)):
             raise BadInput(why)
@@ -257,6 +263,26 @@ class Axes(KnownAxes):
                 f"with {what}, two grids that have shared a launch would {why}; declare the grids "
                 "with their dims and coords in one order"
             )
+
+    def _check_twins(
+        self, labels: Labels, own_dims: tuple[str, ...], ours: Match, what: str
+    ) -> None:
+        """Fails if an array would be laid out otherwise on one of the `twins`."""
+
+        def moves(it: Match) -> list[Any]:
+            return [*it.order, *(pick if pick is None else pick.tolist() for pick in it.picks)]
+
+        for twin in self.twins():
+            try:
+                theirs = twin._match(labels, own_dims, what, ())
+            except BadInput:
+                continue
+            if not theirs.is_in_order and moves(theirs) != moves(ours):
+                raise BadInput(
+                    f"{what} is in another order than an earlier array on another grid of this "
+                    "shape, and it is not known which order this grid has; declare the grid with "
+                    "its dims and coords"
+                )
 
     def _check_centred(self, labels: Labels, alignment: Match, what: str) -> None:
         bare = Axes(self.count, self.dims)

@@ -3,12 +3,9 @@
 from __future__ import annotations
 
 import hashlib
-import os
-import sys
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cache
 from typing import NamedTuple
 
 import numpy as np
@@ -91,11 +88,12 @@ class Series:
         axes: Axes | None,
         units: str | None,
         calendar: str | None,
+        file_calendar: str | None,
     ) -> tuple[Series, bool]:
         """Checks that each file suits `target`. Times are counted in `units` and `calendar`, which
         are the first file's by default. Also says whether they all count from one date."""
         calendar = calendar and calendar_named(calendar, f"`{target.name}`")
-        scans = [_scan(path, variable, target, axes, calendar) for path in paths]
+        scans = [_scan(path, variable, target, axes, calendar, file_calendar) for path in paths]
         first = scans[0]
         for each in scans:
             _check_alike(first, each, has_calendar=bool(calendar))
@@ -137,7 +135,12 @@ class Series:
 
 
 def _scan(
-    path: str, variable: str, target: Target, axes: Axes | None, calendar: str | None
+    path: str,
+    variable: str,
+    target: Target,
+    axes: Axes | None,
+    calendar: str | None,
+    file_calendar: str | None,
 ) -> _Scan:
     what = f"`{variable}` in {path}"
     with open_variable(path, variable) as stored:
@@ -155,39 +158,36 @@ def _scan(
         return _Scan(
             File(path, variable, layout, times.size, _header(stored)),
             times,
-            _clock(path, axis.attrs, times, calendar),
+            _clock(path, axis.attrs, times, calendar, file_calendar),
             {name: stored.attrs[name] for name in _DESCRIPTIONS if name in stored.attrs},
         )
 
 
-def _clock(path: str, attrs: cf.Attributes, times: Array, calendar: str | None) -> Clock:
+def _clock(
+    path: str, attrs: cf.Attributes, times: Array, calendar: str | None, file_calendar: str | None
+) -> Clock:
     """That of a file's times. `calendar` is the model's.
 
-    If the file names none, CF says that it has the standard one. Only units that this lacks, such
-    as days since the year 0, are taken to be in the model's.
+    If the file names none, CF says that it has the standard one, but a file that was made for the
+    model has the model's. So it is refused if the two give different dates.
     """
     units = str(attrs.get("units", ""))
-    if "calendar" in attrs or calendar is None:
-        return Clock.of(units, calendar_named(str(attrs.get("calendar", "standard")), path))
-    try:
-        last = (clock := Clock.of(units, "standard")).date(times.max(initial=0))
-    except BadInput:
-        return Clock.of(units, calendar)
-    with suppress(BadInput):
-        if str(last) == str(
-            (models := clock._replace(calendar=calendar)).date(times.max(initial=0))
-        ):
-            return models if times.min(initial=0) >= 0 else clock
-    _say_once(
-        f"a forcing file in {os.path.dirname(path)} names no calendar, so its times count in the "
-        f'standard one; if they count in {calendar}, give them the attribute calendar="{calendar}"'
-    )
-    return clock
-
-
-@cache
-def _say_once(notice: str) -> None:
-    print(notice, file=sys.stderr)
+    if (named := attrs.get("calendar", file_calendar)) is not None or calendar is None:
+        return Clock.of(units, calendar_named("standard" if named is None else str(named), path))
+    readings: dict[tuple[str, ...], Clock] = {}
+    for each in ("standard", calendar):
+        # A calendar may lack the date of the units, as the standard one lacks the year 0.
+        with suppress(BadInput):
+            clock = Clock.of(units, each)
+            readings[tuple(str(clock.date(it)) for it in times)] = clock
+    if len(readings) > 1:
+        ours, theirs = next(it for it in zip(*readings, strict=True) if it[0] != it[1])
+        raise BadInput(
+            f"{path} names no calendar, and a record is at {ours} in the standard one, but at "
+            f'{theirs} in {calendar}; give file_calendar="standard", as xarray would assume, or '
+            f'file_calendar="{calendar}"'
+        )
+    return next(iter(readings.values()), None) or Clock.of(units, calendar)
 
 
 def _coordinates(stored: Stored) -> list[Stored]:
