@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-import pytest
 from support import Cluster
 from test_resumed_topologies import Model
 
@@ -13,6 +12,8 @@ WIRED_LATER = """
     job.grid((4,), (4,)).field("level")
     probe, wiring = job.array("probe", 1), [(0, 1), (1, 2)]
     graphs = [job.graph(4)] if "before" in how else []
+    if "told" in how:
+        graphs[0].messages("cars")
     graphs.append(rivers := job.graph(4, wiring * ("moved" in how)))
     if "bare" not in how:
         rivers.messages("water")
@@ -33,6 +34,14 @@ def test_its_messages_tell_which_it_is(cluster: Cluster, tmp_path: Path) -> None
     Model(cluster, tmp_path, WIRED_LATER).check("moved")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first such graph is taken")
-def test_one_with_no_messages_keeps_its_edges(cluster: Cluster, tmp_path: Path) -> None:
-    Model(cluster, tmp_path, WIRED_LATER, "first+bare").check("bare+before")
+def test_one_that_nothing_tells_from_a_new_one_is_refused(cluster: Cluster, tmp_path: Path) -> None:
+    model = Model(cluster, tmp_path, WIRED_LATER, "first+bare")
+    assert "which of the script's graphs" in model.resume("bare+before", code=2)[1]
+    model.check("bare+before+told")
+    model.check("bare")
+
+
+def test_so_is_one_whose_like_was_dropped(cluster: Cluster, tmp_path: Path) -> None:
+    model = Model(cluster, tmp_path, WIRED_LATER, "first+bare+before")
+    assert "which of the script's graphs" in model.resume("bare", code=2)[1]
+    model.check("bare+before")

@@ -342,7 +342,8 @@ impl GraphDescription {
     /// Which graphs of `structure` these are.
     pub fn pairing(&self, structure: &Structure) -> Pairing {
         if !self.topologies.is_empty() {
-            return Pairing::new(&self.topologies, structure.schema());
+            return Pairing::new(&self.topologies, structure.schema())
+                .with_edges(&self.topologies, &self.edges);
         }
         let graphs: BTreeSet<_> = self.edges.iter().map(|edge| TopologyId(edge[0])).collect();
         Pairing::of_graphs(&Vec::from_iter(graphs), structure)

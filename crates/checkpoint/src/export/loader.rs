@@ -107,7 +107,7 @@ impl Loader {
             if let Some((_, carrier)) = carrier_of(declared, task.schema) {
                 messages::renumber(buffer, |_| Some(carrier));
             } else if declared.layout == Layout::Messages && !exported.is_empty() {
-                let Pairing { ids, is_ambiguous } = Pairing::new(exported, task.schema);
+                let Pairing { ids, is_ambiguous, .. } = Pairing::new(exported, task.schema);
                 messages::renumber(buffer, |id| {
                     ids.get(&id).copied().or(is_ambiguous.then_some(id))
                 });

@@ -242,7 +242,8 @@ impl Import {
         if pairing.is_ambiguous {
             return Err(self.refusal(
                 "it is not known which of the script's graphs are the exported ones; declare those \
-                 as the exported script did, and anything new after them"
+                 as the exported script did, and anything new after them, with messages or edges \
+                 that tell it from those"
                     .into(),
             ));
         }

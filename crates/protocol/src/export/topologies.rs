@@ -49,8 +49,11 @@ pub fn set_up_notes(structure: &Structure) -> Vec<TopologyNote> {
             ends.extend([edge.from.0, edge.to.0].into_iter().flat_map(u32::to_le_bytes));
         }
     }
-    let digest = |ends: &[u8]| std::iter::once(super::hex(&CodeHash::of(ends)));
-    ends.iter().map(|(&id, ends)| note(id, SET_UP, digest(ends))).collect()
+    ends.iter().map(|(&id, ends)| note(id, SET_UP, std::iter::once(digest(ends)))).collect()
+}
+
+fn digest(ends: &[u8]) -> String {
+    super::hex(&CodeHash::of(ends))
 }
 
 /// Gives a grid's [`TopologyDescription::foreign`].
@@ -129,6 +132,8 @@ pub struct Pairing {
     pub ids: BTreeMap<TopologyId, TopologyId>,
     /// Whether an exported graph has no id here, although the script may still have it.
     pub is_ambiguous: bool,
+    /// The exported graphs that are like others, of which the script has more or fewer.
+    guessed: Vec<TopologyId>,
 }
 
 impl Pairing {
@@ -146,6 +151,12 @@ impl Pairing {
             It::is_set_up_like,
         ];
         let mut pairing = Self::default();
+        // Order tells like graphs apart only if none of them has been added or dropped.
+        for &(id, old) in theirs.iter().filter(|it| it.1.set_up.is_some()) {
+            let [then, now] =
+                [exported, &declared[..]].map(|all| all.iter().filter(|it| *it == old).count());
+            pairing.guessed.extend((now > 0 && now != then).then_some(id));
+        }
         for test in tests {
             theirs.retain(|&(id, old)| {
                 let found = ours.iter().position(|(_, new)| old.kind == new.kind && test(old, new));
@@ -164,18 +175,32 @@ impl Pairing {
         pairing
     }
 
+    /// A guess among like graphs is harmless only if the loop had left all as they were set up.
+    pub(super) fn with_edges(
+        mut self,
+        exported: &[TopologyDescription],
+        edges: &[[u32; 3]],
+    ) -> Self {
+        self.is_ambiguous |= self.guessed.iter().any(|id| {
+            let ends = edges.iter().filter(|it| it[0] == id.0).flat_map(|it| [it[1], it[2]]);
+            let ends = Vec::from_iter(ends.flat_map(u32::to_le_bytes));
+            exported[id.index()].set_up != Some(digest(&ends))
+        });
+        self
+    }
+
     /// For an export of an earlier version, which gives only the ids of the graphs that had edges.
     pub(super) fn of_graphs(exported: &[TopologyId], structure: &Structure) -> Self {
         let is_graph = |id: &TopologyId| *structure.schema().topology(*id) == Topology::Graph;
         let mut ours: Vec<_> = structure.topologies().filter(is_graph).collect();
         if exported.iter().all(|id| ours.contains(id)) {
-            return Self { ids: ours.iter().map(|&id| (id, id)).collect(), is_ambiguous: false };
+            return Self { ids: ours.iter().map(|&id| (id, id)).collect(), ..Self::default() };
         }
         let has_graphs = !ours.is_empty();
         if ours.len() > exported.len() {
             ours.retain(|&id| structure.edges().any(|edge| edge.topology == id));
         }
         let is_ambiguous = has_graphs && ours.len() != exported.len();
-        Self { ids: exported.iter().copied().zip(ours).collect(), is_ambiguous }
+        Self { ids: exported.iter().copied().zip(ours).collect(), is_ambiguous, ..Self::default() }
     }
 }
