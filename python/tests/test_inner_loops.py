@@ -23,7 +23,15 @@ def test_two_sweeps_in_a_round(job: stencil.Job) -> None:
     assert u.fetch().max() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=stencil.BadInput, reason="the count is not in the source")
+def test_a_loop_that_does_not_run_assigns_nothing(job: stencil.Job) -> None:
+    u, sweeps, carried = job.grid((4,), tiles=(2,)).field("u", 64.0), 1, 0
+    with pytest.raises(stencil.BadInput, match="carried"), job.repeat(max_rounds=20) as loop:
+        for _ in range(sweeps - 1):
+            carried = 0
+        carried += 1
+        loop.break_if(job.launch(halve, stencil.write(u), reduce="max") < 2)
+
+
 def test_a_variable_number_of_sweeps(job: stencil.Job) -> None:
     u, sweeps = job.grid((4,), tiles=(2,)).field("u", 64.0), 2
     with job.repeat(max_rounds=20) as loop:

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 from stencil._capture.code_names import nested
 from stencil._capture.origin import is_users_file
-from stencil._lints import frames, syntax
+from stencil._lints import frames, inner_loops, syntax
 from stencil._lints.liveness import Liveness, Names, assigns, reads
 from stencil.errors import BadInput
 
@@ -52,7 +52,8 @@ def of_with(frame: FrameType | None, is_loop: bool) -> list[tuple[FrameType, Blo
                     + (f", or write {FOR_FORM} in place of `with`" if is_loop else "")
                 )
             if isinstance(statements[-1], ast.With):
-                found.append((frame, _analysed(statements, is_loop)))
+                entered = inner_loops.entered(statements[-1], frame)
+                found.append((frame, _analysed(statements, is_loop, entered)))
                 if not _yields(statements[-1]):
                     return found
             elif frame.f_code.co_name == "__enter__":
@@ -72,7 +73,7 @@ def of_for(frame: FrameType) -> Block:
         return _whole(frame)
     if not isinstance(statements[-1], ast.For) or _yields(statements[-1]):
         raise BadInput(_INDIRECT)
-    return _analysed(statements, True)
+    return _analysed(statements, True, inner_loops.entered(statements[-1], frame))
 
 
 def check_is_direct(frame: FrameType, loop: object, iterator: object) -> None:
@@ -114,7 +115,7 @@ def _yields(block: ast.AST) -> bool:
 
 
 @lru_cache(maxsize=4096)
-def _analysed(statements: tuple[Any, ...], is_loop: bool) -> Block:
+def _analysed(statements: tuple[Any, ...], is_loop: bool, entered: frozenset[ast.AST]) -> Block:
     scope, block = statements[0], statements[-1]
     is_with = isinstance(block, ast.With)
     kinds: set[type] = {ast.Break} if is_loop and is_with else {ast.Break, ast.Return}
@@ -128,14 +129,15 @@ def _analysed(statements: tuple[Any, ...], is_loop: bool) -> Block:
     header = [block.items[0].optional_vars, *block.items[1:]] if is_with else [block.target]
     header = [*filter(None, header)]
     bound, read = (frozenset().union(*map(each, header)) for each in (assigns, reads))
-    read_first = read | Liveness(block.body).before[block.body[0]] - bound
+    read_first = read | Liveness(block.body, entered=entered).before[block.body[0]] - bound
     assigned = bound.union(*map(assigns, block.body))
     inside = {it for part in (*header, *block.body) for it in ast.walk(part)}
     # Functions may read their outer variables at any time, and others may read declared ones.
     others = [*syntax.walk_scope(scope)]
     shared = (reads(it) for it in others if isinstance(it, _DEFERRED) and it not in inside)
     declared = (it.names for it in others if isinstance(it, ast.Global | ast.Nonlocal))
-    needed = read_first.union(Liveness(scope.body).after[block], *shared, *declared)
+    later = Liveness(scope.body, entered=entered).after[block]
+    needed = read_first.union(later, *shared, *declared)
     words = frozenset(itertools.chain.from_iterable(map(_words, inside)))
     return Block(read_first | assigned, words, assigned - read_first, needed)
 

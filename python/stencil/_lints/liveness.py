@@ -5,7 +5,7 @@ That it may be called later is left to the caller to consider.
 """
 
 import ast
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -29,14 +29,16 @@ class Liveness:
     """The live variables at each statement of `body`, if none is live at its end.
 
     `may_swallow` says whether the code after a `with` block may run although that block has raised.
+    The `entered` loops are known to run at least once.
     """
 
     def __init__(
         self,
         body: Sequence[ast.stmt],
         may_swallow: Callable[[ast.With | ast.AsyncWith], bool] = lambda _: True,
+        entered: Container[ast.AST] = (),
     ) -> None:
-        self._may_swallow = may_swallow
+        self._may_swallow, self._entered = may_swallow, entered
         self.before: dict[ast.AST, Names] = {}
         """Those that are live as each statement begins."""
         self.after: dict[ast.AST, Names] = {}
@@ -86,7 +88,8 @@ class Liveness:
             else:
                 entered = _through([node.target], inside)
                 found = entered | at_end
-                before = _through([node.iter], entered if _has_items(node.iter) else found)
+                has_items = node in self._entered or _has_items(node.iter)
+                before = _through([node.iter], entered if has_items else found)
             if found == at_top:
                 return before
             at_top = found
