@@ -1,5 +1,6 @@
 """Digests of the items of arrays, which do not depend on where those lie or came from."""
 
+import functools
 import hashlib
 import io
 import os
@@ -69,6 +70,24 @@ def of_variable(variable: Any) -> bytes:
             # No rerun can then be known to read the same.
             _of_unread[id(source)] = source, os.urandom(16)
     return _of_unread[id(source)][1]
+
+
+def of_mapped(path: str) -> bytes:
+    """What tells the versions of a mapped file apart, if it is too large for workers to digest."""
+    if (status := os.stat(path)).st_size <= _WHOLE_BYTES_MAX:
+        return b""
+    return _of_file(path, status.st_ino, status.st_size, status.st_ctime_ns)
+
+
+@functools.lru_cache(1024)
+def _of_file(path: str, *_version: int) -> bytes:
+    def read() -> bytes:
+        with open(path, "rb") as file:
+            return hashlib.file_digest(file, "sha256").digest()
+
+    # As in `of_variable`, the driver's own thread must not open it.
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(read).result()
 
 
 def _read(variable: Any) -> bytes:

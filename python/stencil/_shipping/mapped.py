@@ -51,4 +51,4 @@ def _spans() -> list[range]:
 
 def _version(path: str) -> tuple[int, ...]:
     status = os.stat(path)
-    return status.st_ino, status.st_size, status.st_mtime_ns
+    return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
