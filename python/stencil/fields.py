@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import itertools
 import os
+import zlib
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from copy import deepcopy
@@ -19,7 +20,7 @@ from stencil import _native
 from stencil._driver import venue
 from stencil._driver.core import GridCore, JobCore, TopologyCore
 from stencil._driver.notebook import Described
-from stencil._io import cf, input
+from stencil._io import cf, input, tables
 from stencil._io.labels import Labels
 from stencil._io.layout import Layout
 from stencil._lints import stalls
@@ -84,6 +85,12 @@ class Field(Described):
         """Call it before building so many items, since the leader may have refused the field."""
         if items * self.dtype.itemsize > _UNASKED_BYTES_MAX:
             self._job._native.wait_for_issued()
+
+    def _note_upload(self, parts: Iterable[Any]) -> None:
+        """Lets a resume say that the initial value, which it replaces, has been edited."""
+        if (sums := self._job._uploads) is not None and not self.name.startswith(DERIVED):
+            for part in parts:
+                sums[self.name] = zlib.crc32(part, sums.get(self.name, 0))
 
     def _label(self) -> None:
         """Tells exports what is known of its axes."""
@@ -178,7 +185,11 @@ class TiledField(Field):
                 alignment = grid._axes.align(labels, dims, f"the array for `{self.name}`")
                 values, dims = alignment.take(unmasked(values, f"`{self.name}`")), alignment.dims
             array = contents(self.name, self.dtype, values, self.shape)
+            tables.assume_in_order(grid._axes, values, dims, f"the table for `{self.name}`")
             self._job._native.upload(self._handle, self._pieces(array))
+        self._note_upload(
+            map(np.ascontiguousarray, [array if any(array.strides) else array.flat[:1]])
+        )
         self._dims = dims
         if labels:
             self._job._label_fields()
@@ -367,13 +378,16 @@ class LocalField(Field):
             if len(pieces) != len(partitions):
                 count = f"{len(pieces)} pieces for {len(partitions)} partitions"
                 raise BadInput(f"`{self.name}` was given {count}")
-            pieces = dict(zip(partitions, pieces, strict=True))
+            pieces = dict(zip(partitions, tables.rows(pieces, partitions, self.name), strict=True))
+        if self.shape is not None:
+            tables.check_alike(pieces, self.name)
         self._hear_refusal(len(pieces) * prod(self.shape or ()))
         data = [
             (at, contents(self.name, self.dtype, pieces[at], self.shape).tobytes())
             for at in sorted(pieces)
         ]
         self._job._native.upload(self._handle, data)
+        self._note_upload(it for _, it in data)
 
     def fetch(self, partitions: Iterable[int] | None = None) -> dict[int, Array]:
         """Waits for it, and returns its pieces by partition, in order."""

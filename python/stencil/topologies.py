@@ -14,6 +14,7 @@ from stencil import _native
 from stencil._driver import exported_land
 from stencil._driver.core import GridCore, JobCore, TopologyCore
 from stencil._driver.notebook import Described
+from stencil._io import tables
 from stencil._io.axes import Assumption, Axes
 from stencil._io.cf import Time
 from stencil._io.input import Target
@@ -238,6 +239,7 @@ class Grid(Topology, GridCore):
                     list(alignment.dims),
                 )
             if initial is not None and np.ndim(initial) > 0:
+                tables.assume_in_order(self._axes, initial, tuple(dims), f"the table for `{name}`")
                 initial = unmasked(initial, f"`{name}`")
                 dtype = dtype or initial.dtype
                 extra = extra or [n for axis, n in enumerate(initial.shape) if axis not in split]

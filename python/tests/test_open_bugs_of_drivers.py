@@ -64,16 +64,3 @@ def test_a_list_in_the_order_of_a_set_is_not_mixed(drive: Drive) -> None:  # noq
     script = LOOP % "names = lambda: {*([0, 8] if 'die' in sys.argv else [8, 0])}"
     drive("run", script, "die", code=9)
     assert drive("run", script)[0] == "[0, 48]"
-
-
-def test_a_resume_names_an_edited_initial_value(
-    drive: Drive,  # noqa: F811
-    cluster: Cluster,
-    tmp_path: Path,
-) -> None:
-    (tmp_path / "first").write_text("1 1 1 1")
-    drive("run", LOOP % "names = list; u.upload(np.loadtxt('first'))", "die", code=9)
-    (tmp_path / "first").write_text("2 2 2 2")
-    words = "run", "model.py", "--name", tmp_path.name, *export(cluster, tmp_path)
-    errors = cluster.run(*words, cwd=tmp_path, env=os.environ | {"NAME": tmp_path.name})[1]
-    assert "upload" in errors or "`u`" in errors

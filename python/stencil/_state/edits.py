@@ -11,7 +11,8 @@ import hashlib
 import os
 import types
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -21,12 +22,16 @@ from stencil._capture.origin import is_users_class, is_users_file
 from stencil._capture.settings import is_secret
 from stencil._shipping.fingerprints import without_lines
 from stencil._state.saved_code import members
+from stencil.errors import Error
+from stencil.values import Variable
 
 _ITEMS_MAX = 2000
 _DEPTH_MAX = 4
 _SHOWN_MAX = 12
 _ARRAY_BYTES_MAX = 64 << 20
 _DIGEST = "#"
+_FIRST = "first "
+"""Begins the paths of fields, whose saved values replace the script's."""
 _SECRET_BYTES_MIN = 6
 
 Inputs = dict[str, str]
@@ -50,13 +55,19 @@ def describe(variables: Iterable[tuple[str, Any]]) -> Inputs:
     return inputs
 
 
+def of_uploads(checksums: Mapping[str, int]) -> Inputs:
+    """The entries for what the set-up has uploaded, given its checksums by field."""
+    return {_FIRST + name: f"{_DIGEST}{it:x}" for name, it in checksums.items()}
+
+
 def changes(before: Inputs, now: Inputs, step: int) -> list[str]:
     """A sentence for each input that both have, and that differs."""
 
     def sentence(path: str) -> str:
         is_digest = _DIGEST in (before[path][0], now[path][0])
         change = "has changed" if is_digest else f"is {now[path]}, and was {before[path]}"
-        if path.startswith("state."):
+        if path.startswith(("state.", _FIRST)):
+            path = path.removeprefix(_FIRST)
             return f"the first value of `{path}` {change}, but the saved value stands"
         name = path if " " in path else f"`{path}`"
         return f"{name} {change}; the steps before step {step} ran with the old one"
@@ -69,6 +80,9 @@ def changes(before: Inputs, now: Inputs, step: int) -> list[str]:
 
 
 def _text(item: Any) -> str | None:
+    if type(item) is Variable:
+        with suppress(Error):
+            item = item._peek()
     if isinstance(item, types.FunctionType) and is_users_file(item.__code__.co_filename):
         item = item.__code__
     if isinstance(item, types.CodeType):

@@ -86,6 +86,8 @@ class Codec:
         named += sorted(around.variables.live().items())
         loop = "the code around the loop", around.variables.caller.f_code
         self._inputs, self._code = edits.describe([loop, *named]), saved_code.ScriptsCode(named)
+        self._inputs |= edits.of_uploads(job._uploads or {})
+        job._uploads = None
         self._loose, self._generators = around.variables.loose(), _global_generators()
         self._digests: dict[int, bytes] = {}
         self.is_lenient = False

@@ -1,0 +1,80 @@
+"""Uploads that go by position: pandas's objects, and the pieces of a field that has no grid.
+
+Their labels may mean anything, so they rearrange nothing. But an upload is refused if they show it
+to be in another order than its place.
+"""
+
+import sys
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+
+from stencil._io.axes import Assumption, Axes
+from stencil._io.coordinates import permutation
+from stencil._io.labels import Labels
+from stencil.errors import BadInput
+
+_REMEDY = "or go by position with np.asarray"
+
+
+def assume_in_order(axes: Axes, values: Any, dims: tuple[str, ...], what: str) -> None:
+    """Fails, now or once the grid knows its coordinates, if a table is flipped or transposed."""
+    if not _is_table(values) or values.ndim < axes.count or not (labels := _labels(values)):
+        return
+    if labels.coords:
+        try:
+            axes.assume(Assumption(labels, what, dims))
+        except BadInput as error:
+            raise BadInput(f"{what} does not match: {error}, {_REMEDY}") from None
+
+
+def rows(pieces: Any, partitions: list[int], name: str) -> Any:
+    """A piece for each of the `partitions`, from a sequence that has as many."""
+    labels = Labels.of(pieces)
+    named = labels.coords.get(labels.dims[0], ()) if labels else ()
+    ids = np.asarray(pieces.index if _is_table(pieces) else named)
+    if ids.dtype.kind in "iu" and permutation(np.array(partitions), ids):
+        raise BadInput(
+            f"the pieces for `{name}` are labelled with its partitions in another order; "
+            f"sort them, {_REMEDY}"
+        )
+    # A DataFrame would yield the names of its columns.
+    return np.asarray(pieces) if _is_table(pieces) else pieces
+
+
+def check_alike(pieces: Mapping[int, Any], name: str) -> None:
+    """Fails if two pieces have the same labels in different orders."""
+    seen: dict[Any, tuple[int, list[Any]]] = {}
+    for partition, piece in pieces.items():
+        if type(piece) is np.ndarray or not (labels := _labels(piece)):
+            continue
+        orders = {f"`{dim}`": it.tolist() for dim, it in labels.coords.items()}
+        for what, order in (orders | {"their axes": [*labels.dims]}).items():
+            first, known = seen.setdefault((what, frozenset(order)), (partition, order))
+            if known != order:
+                raise BadInput(
+                    f"pieces {first} and {partition} of `{name}` have {what} in different orders; "
+                    f"put them in one, {_REMEDY}"
+                )
+
+
+def _is_table(values: Any) -> bool:
+    pandas = sys.modules.get("pandas")
+    return pandas is not None and isinstance(values, pandas.DataFrame | pandas.Series)
+
+
+def _labels(values: Any) -> Labels | None:
+    if not _is_table(values):
+        return Labels.of(values)
+    names = zip(values.axes, ("index", "columns"), strict=False)
+    axes = {str(it.name or usual): it for it, usual in names}
+    coords = {dim: np.asarray(it) for dim, it in axes.items() if _is_meant(it)}
+    return Labels(tuple(axes), coords) if len(axes) == values.ndim else None
+
+
+def _is_meant(index: Any) -> bool:
+    """Whether it is more than the numbers that pandas gives rows, which stay as those are sorted."""
+    if index.inferred_type == "integer" and index.name is None:
+        return bool(index.min() != 0 or index.max() != len(index) - 1)
+    return index.inferred_type in ("integer", "floating", "string", "datetime64")
