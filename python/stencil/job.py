@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _native
 from stencil._capture import log_records
-from stencil._driver import naming, notebook, queueing, unfinished, venue
+from stencil._driver import lost_records, naming, notebook, queueing, unfinished, venue
 from stencil._driver.core import JobCore
 from stencil._io.axes import Axes
 from stencil._io.cf import Time
@@ -106,6 +106,7 @@ class Job(JobCore):
         files.review_programs()
         with files.unobserved():
             self._cluster = venue.cluster(cluster, reference)
+        self._cluster_folder = cluster and os.path.abspath(cluster)
         self._recorder = venue.recorder(self) if venue.recorder else None
         self._trail: Trail | None = None
         if self._recorder:
@@ -125,7 +126,7 @@ class Job(JobCore):
                 check = queueing.deadlock_check(folder, self.name, (workers or 1) + spares)
                 self._native.check_while_waiting(check)
         self._launcher = self._recorder.launcher if self._recorder else Launcher(self._native)
-        self._outputs, self._grids, self._fields = [], [], {}
+        self._outputs, self._grids, self._fields, self._uploads = [], [], {}, {}
         self._heirs = [Dropped(self)] if self._native.exported_place() else []
         self._subsets: dict[frozenset[int], Subset] = {}
         self._twins: dict[tuple[int, ...], Twins] = {}
@@ -587,11 +588,13 @@ class Job(JobCore):
             self._trail.note_finish()
         self._launcher.close()
         self._loop_copies.clear()
+        lost = {}
         try:
             with suppress(KeyboardInterrupt):
                 for output in self._outputs if error is not None else ():
                     with suppress(Error):
-                        output._salvage()
+                        if record := output._salvage():
+                            lost[output] = record
             blamed = not (error is None or interrupted or files.is_refusal(self._native, error))
             has_ended = self._native.leave(
                 traceback.format_exception_only(error)[0].strip() if blamed else None
@@ -601,6 +604,10 @@ class Job(JobCore):
             if interrupted and self._cluster is not None:
                 self._cancel(self._cluster)
             elif blamed and self._cluster is not None:
+                if lost and has_ended:
+                    folder = self._cluster.temporary_folder() or self._cluster_folder
+                    with suppress(KeyboardInterrupt):
+                        lost_records.rewrite(folder, self.name, lost)
                 venue.export_if_temporary(self._cluster, self.name)
         finally:
             self._log_records.drain()

@@ -25,11 +25,13 @@ from stencil._driver.core import JobCore
 from stencil._io import cf, leftovers, records, store
 from stencil._io.calendars import encode_time
 from stencil._io.description import Options, describe
+from stencil._io.first_mean import FirstMean
 from stencil._io.manifest import UNNAMED, Export, Newcomer, Note
 from stencil._io.netcdf_files import Pattern
 from stencil._io.netcdf_store import NetcdfStore
 from stencil._io.publisher import Due, Publisher
 from stencil._io.stages import Stages
+from stencil._io.stages import parts as staged_parts
 from stencil._shipping import files
 from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField
@@ -129,6 +131,8 @@ class Output:
         self._time_left_out: float | None = None
         self._is_sample_left_out = False
         """The last record from before a new store's export, and whether samples have followed."""
+        is_assumed = self._is_mean and contents.has_dates and not (self._is_start_given or export)
+        self._first_mean = FirstMean(path) if is_assumed else None
         self._publisher.start()
 
     def sample(self, weight: Value | float = 1.0) -> None:
@@ -140,9 +144,15 @@ class Output:
             raise BadInput(f"only an output with mean=True is sampled, and {self.path} has not")
         if self._is_in_skipped_set_up and self._store.manifest.lacks_set_up:
             return
+        if not isinstance(weight, Value) and np.size(weight) != 1:
+            raise BadInput(f"the weight of a sample of {self.path} is one number or value")
         sums = map(write, self._sums)
         self._launch(records.sample_output, weight, *sums, *self._fields)
         self._has_sample = True
+        if self._first_mean:
+            self._first_mean.sample(
+                math.nan if isinstance(weight, Value) else np.ravel(weight).item()
+            )
         self._is_sample_left_out |= self._is_left_out and self._job._native.is_catching_up()
 
     def write(self, time: Value | cf.Time | None = None) -> None:
@@ -172,6 +182,7 @@ class Output:
             if self._may_lack_samples and not self._written:
                 return self._start_at(math.nan if isinstance(time, Value) else time)
             raise BadInput(f"a record of {self.path} would be the mean of nothing; call sample()")
+        self._check_first_mean(math.nan if isinstance(time, Value) else time)
         self._begin()
         if self._is_left_out:
             # To wait for a value would change the job's record.
@@ -184,6 +195,14 @@ class Output:
             checksum = self._job._native.checksum(field._handle, None)
         with signals.held():
             self._stage(time, checksum)
+
+    def _check_first_mean(self, time: float) -> None:
+        if first := self._first_mean:
+            # What an earlier driver has launched stands.
+            is_moot = self._job._native.is_next_recorded() if self._written else False
+            is_moot |= not self._written and self._store.first_start(time) is None
+            if is_moot or first.write(time):
+                self._first_mean = None
 
     def _is_unrecorded(self) -> bool:
         """Whether this write is from before an export whose job made none like it. A new output
@@ -291,6 +310,7 @@ class Output:
         self._gather.rewire(edges)
         workspace, first = self._store.workspace, min(tiles, default=0)
         plan = records.Plan(self._folder, workspace, tiling, self._variables, writers, first)
+        self._plan = plan
         # A kernel is shipped again unless it is the same object.
         self._kernel = cache(lambda function: partial(function, plan))
 
@@ -346,6 +366,8 @@ class Output:
     def _restore(self, saved: Mapping[str, tuple[int, ...]], starts: Sequence[float]) -> None:
         """Goes on from a restart point, given its outputs' counts by id, and its means' starts."""
         counts = self._store.manifest.counts_in(saved)
+        if self._job.iteration:
+            self._first_mean = None
         self._may_lack_samples = counts is None or (any(counts[2:]) and not counts[0])
         if counts is not None:
             self._written, self._settled = counts[:2]
@@ -370,12 +392,19 @@ class Output:
         if self._has_begun:
             self._publisher.on_waited()
 
-    def _salvage(self) -> None:
+    def _salvage(self) -> Due | None:
         """Shows all that is committed, before a job that does not finish gives up its workers.
 
         It launches nothing, since a driver that continues the job would not repeat that.
+        Returns the record whose background write was lost, if there is one.
         """
-        self._publisher.drain()
+        return self._publisher.drain()
+
+    def _write_from(self, export: Path, lost: Due) -> None:
+        """Does the background write of a `lost` record, if the job's `export` has that staged."""
+        for writer, staged in staged_parts(export, self._id):
+            if lost.tenure is not None and staged[:8].view(np.float64)[0] == lost.settled:
+                records.settle(self._plan, int(lost.tenure), writer, staged)
 
     def _finish(self) -> None:
         """Leaves the flushed store as it is to stay, while trouble can still fail the job."""

@@ -41,3 +41,23 @@ def test_a_second_grids_order_is_not_guessed(other: xr.DataArray) -> None:
             dims = [*map(str, like.dims)]
             grid = job.grid((3, 3), (1, 1), dims=dims, coords={it: like[it] for it in dims})
             np.testing.assert_array_equal(grid.field(name, other).fetch(), like)
+
+
+def bounds(path: Path, first_day: int, start: int | None) -> list[list[float]]:
+    """Those of the means of February and March, and of January if the run begins by then."""
+    attrs = {"time": {"units": "days since 2001-01-01"}}
+    with stencil.Job(reference=True) as job:
+        u = job.grid((1,), (1,)).field("u")
+        output = job.output(path, u, mean=True, attrs=attrs, start=start, overwrite=True)
+        for day in range(first_day + 1, 91):
+            output.sample()
+            if day in (31, 59, 90):
+                output.write(day)
+    return [*xr.load_dataset(path, decode_times=False).time_bounds.values.tolist()]
+
+
+def test_a_first_mean_does_not_begin_before_its_run(tmp_path: Path) -> None:
+    assert bounds(path := tmp_path / "u.nc", 0, None) == [[0, 31], [31, 59], [59, 90]]
+    with pytest.raises(stencil.BadInput, match="began at about 31"):
+        bounds(path, 31, None)
+    assert bounds(path, 31, 31) == [[31, 59], [59, 90]]

@@ -28,8 +28,18 @@ def cluster(folder: str | os.PathLike[str] | None, reference: bool) -> _native.C
 
 def export(cluster: str | os.PathLike[str] | None, name: str, to: str) -> dict[str, Any]:
     """Runs `stencil export`, on the usual cluster if none is given, and returns its report."""
+    return _report(cluster, "export", name, to)
+
+
+def saved_iteration(cluster: str | os.PathLike[str] | None, name: str) -> int | None:
+    """That of the checkpoint of the newest job of this name, if it has one."""
+    jobs = reversed(_report(cluster, "status")["jobs"])
+    return next((it["checkpoint"] for it in jobs if it["name"] == name), None)
+
+
+def _report(cluster: str | os.PathLike[str] | None, verb: str, *words: str) -> dict[str, Any]:
     where = [f"--cluster={os.fspath(cluster)}"] if cluster else []
-    command = [sys.executable, "-P", "-m", "stencil", "export", "--json", *where, "--", name, to]
+    command = [sys.executable, "-P", "-m", "stencil", verb, "--json", *where, "--", *words]
     done = subprocess.run(command, capture_output=True, text=True, check=False)
     if done.returncode:
         kinds = {kind.exit_code: kind for kind in (BadInput, Refused)}

@@ -79,19 +79,25 @@ class Publisher(threading.Thread):
             self._ended = self._due.popleft()
         if not self.is_owner:
             return True
-        due = max(self._ended, self._waited, key=lambda it: (it.settled, it.is_staged))
+        due = self._committed
         self._store.publish(due.settled)
         is_shown = not due.is_staged or self._store.publish_staged(due.settled, due.tenure)
         return is_shown or due.tenure is None
 
-    def drain(self) -> None:
-        """Stops, and shows all that is committed as soon as the workers have written it."""
+    def drain(self) -> Due | None:
+        """Stops, and shows all that is committed as soon as the workers have written it. Returns
+        the record for which it has waited in vain, if any."""
         self.stop()
         is_shown = self._await_shown()
         for due in [it for it in self._due if it.tenure is not None]:
             if is_shown and (due.value is None or self._job.is_known(due.value)):
                 self._waited = due
                 is_shown = self._await_shown()
+        return None if is_shown else self._committed
+
+    @property
+    def _committed(self) -> Due:
+        return max(self._ended, self._waited, key=lambda it: (it.settled, it.is_staged))
 
     def _await_shown(self) -> bool:
         names, changed_s = None, time.monotonic()

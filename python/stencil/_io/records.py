@@ -184,10 +184,15 @@ def write_output(
 
 def flush_output(plan: Plan, task: Task, staged: List, tenure: int) -> None:
     """Returns once the staged record is on disk, and drops it."""
-    if not staged.items.size:
-        return
+    if staged.items.size:
+        settle(plan, tenure, task.partition, staged.items)
+        staged.items = staged.items[:0]
+
+
+def settle(plan: Plan, tenure: int, writer: int, staged: Array) -> None:
+    """Returns once a writer's part of a record is on disk."""
     try:
-        until_there_is_room(partial(_save, plan, tenure, task.partition, staged.items))
+        until_there_is_room(partial(_save, plan, tenure, writer, staged))
     except OSError as error:
         advice = (
             "; every machine must see that folder" if isinstance(error, FileNotFoundError) else ""
@@ -196,7 +201,6 @@ def flush_output(plan: Plan, task: Task, staged: List, tenure: int) -> None:
         raise BadInput(
             f"cannot write the output folder {where}: {error.strerror}{advice}"
         ) from None
-    staged.items = staged.items[:0]
 
 
 @cache

@@ -457,7 +457,7 @@ class Store:
         """The chunks of the time axis, by key, with a record's items set."""
         items: dict[str, Any] = {"time": time, "iteration": iteration}
         if self._contents.mean_start is not None:
-            start = self._item("time", record - 1) if record else self._first_start(time)
+            start = self._item("time", record - 1) if record else self.first_start(time)
             # Most calendars have no missing date, and readers would show that of the units.
             unknown = time if self._contents.has_dates else np.nan
             items["time_bounds"] = unknown if start is None else start, time
@@ -468,7 +468,7 @@ class Store:
             chunks[key] = encode(self._arrays[name], chunk)
         return chunks
 
-    def _first_start(self, end: float) -> float | None:
+    def first_start(self, end: float) -> float | None:
         """When the first mean begins, if that is known, given when it ends."""
         if given := self.manifest.start or self.manifest.given_start:
             return None if np.isnan(float(given)) else float(given)
