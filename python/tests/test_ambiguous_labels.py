@@ -57,7 +57,8 @@ def bounds(path: Path, first_day: int, start: int | None) -> list[list[float]]:
 
 
 def test_a_first_mean_does_not_begin_before_its_run(tmp_path: Path) -> None:
-    assert bounds(path := tmp_path / "u.nc", 0, None) == [[0, 31], [31, 59], [59, 90]]
+    path = tmp_path / "u.nc"
+    assert bounds(path, 0, None) == [[0, 31], [31, 59], [59, 90]]
     with pytest.raises(stencil.BadInput, match="began at about 31"):
         bounds(path, 31, None)
     assert bounds(path, 31, 31) == [[31, 59], [59, 90]]

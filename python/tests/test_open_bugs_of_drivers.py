@@ -10,7 +10,7 @@ from support import PATIENCE_S, Cluster, wait_for
 from test_cleared_results import SCRIPT as CLEARS
 from test_cleared_results import python
 from test_driver_files import drive  # noqa: F401
-from test_skipped_effects import Drive, export
+from test_skipped_effects import Drive
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 

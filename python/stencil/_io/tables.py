@@ -74,7 +74,7 @@ def _labels(values: Any) -> Labels | None:
 
 
 def _is_meant(index: Any) -> bool:
-    """Whether it is more than the numbers that pandas gives rows, which stay as those are sorted."""
+    """Whether it is more than the numbers that pandas gives rows, which sorting shuffles."""
     if index.inferred_type == "integer" and index.name is None:
         return bool(index.min() != 0 or index.max() != len(index) - 1)
     return index.inferred_type in ("integer", "floating", "string", "datetime64")

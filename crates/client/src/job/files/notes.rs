@@ -11,6 +11,22 @@ use crate::{Job, Result};
 
 /// A use that is made so often with no wait between is stated as lasting, and then costs nothing.
 const REPEATS_MAX: u32 = 8;
+const LAST_WRITTEN_MAX: usize = 32;
+
+impl Files {
+    fn on_use(&mut self, path: &str, access: FileAccess, is_repeated: bool) {
+        let uses = self.known.path(path);
+        self.on_shared(path, uses);
+        if access >= FileAccess::Replace && is_repeated && uses.changed.is_some() {
+            self.rewritten.insert(path.into());
+        }
+        if access == FileAccess::Replace {
+            self.last_written.retain(|it| it != path);
+            self.last_written.push_front(path.into());
+            self.last_written.truncate(LAST_WRITTEN_MAX);
+        }
+    }
+}
 
 impl Job {
     /// Like [`Self::state_uses`], and says that none of them is repeated unless it is stated again.
@@ -45,6 +61,7 @@ impl Job {
         let place = self.session().and_then(|it| it.replayed_place()).filter(|_| is_repeating);
         for ((path, access), before) in self.files.watch.take() {
             let uses = self.files.known.path(&path);
+            self.files.on_use(&path, access, place.is_some());
             let is_change = access > FileAccess::Update
                 || access == FileAccess::Update && Stamp::of(&path) != before;
             if is_change {
@@ -53,9 +70,6 @@ impl Job {
             self.check_not_outdated(&path, access)?;
             self.check_as_left(&path, access)?;
             self.check_no_repeats(&path, access)?;
-            if access >= FileAccess::Replace && place.is_some() && uses.changed.is_some() {
-                self.files.rewritten.insert(path.clone());
-            }
             let is_stated = is_change && place.is_none() && self.id().is_some();
             let exported = &self.files.watch.exported;
             let is_input = uses.is_read || exported.names(&path);
@@ -107,6 +121,23 @@ impl Job {
         self.save_after_change(has_changed_input)
     }
 
+    /// States the files that were still being written when they were stated. The rerun of a finished
+    /// job may replace only the versions that the job knows.
+    pub(in crate::job) fn state_final_versions(&mut self) {
+        for path in std::mem::take(&mut self.files.last_written) {
+            let uses = self.files.known.path(&path);
+            let is_shared = uses.is_read || uses.changed.is_some();
+            if !(is_shared
+                || self.is_catching_up()
+                || self.id().is_none()
+                || self.files.known.is_as_stated(&path))
+            {
+                let version = (self.files.tools.version)(&path);
+                self.state_use(path, DriverUse::Written(version));
+            }
+        }
+    }
+
     /// Notes the files that the process has made before [`Job::watch_files`].
     pub fn note_made(&mut self, made: Vec<String>) {
         self.files.rewritten.extend(made);
@@ -114,6 +145,7 @@ impl Job {
 
     /// Call it before the job finishes, which is the last chance to refuse a repeated update.
     pub(in crate::job) fn check_repeated_updates(&mut self) -> Result<()> {
+        self.drop_repeated_lines();
         self.files.watch.trail.compare_repeated(true);
         self.check_trail()
     }
@@ -128,6 +160,14 @@ impl Job {
             return Ok(());
         };
         let what = match why {
+            Conflict::ExportedInput => {
+                let why = format!(
+                    "tasks have read `{path}`, which the exported script went on to replace. Put it \
+                     back as it was and resume again, or give each version of a file a name of its own"
+                );
+                self.fail(why.clone());
+                return self.refuse(why);
+            }
             Conflict::Read if path.ends_with('/') => format!(
                 "lists `{path}`, in which its earlier run later made or removed files. Give each \
                  version of a file a name of its own, and open it by that name; or write to \
