@@ -108,7 +108,7 @@ class NetcdfStore(Store):
             return {}
         axis = "time" if self._contents.mean_start is None else "time_bounds"
         date = self._clock.date(float(np.mean(times := self._item(axis, record))))
-        if axis == "time_bounds" and not record and self._first_start(times[1]) is None:
+        if axis == "time_bounds" and not record and self.first_start(times[1]) is None:
             # All that is known is that its samples came before its end.
             date -= timedelta(seconds=1)
         return {part: getattr(date, part) for part in self._pattern.parts}
