@@ -6,10 +6,8 @@
 
 **Cause.** A script that declares no labels does not say which it means.
 
-**Fix.** An array or a file of weights from which such a grid learns is also matched to the other grids of its shape. If one of them would rearrange it, it is refused until the grid has `dims` and `coords`. An array that lies at other places is plainly another grid's, and passes.
+**Fix.** An array or a file of weights from which such a grid learns is also matched to the other grids of its shape. If one of them would rearrange it, the driver says so, and asks for `dims` and `coords`. So it does for an output that would have had another grid's axes.
 
-**Cost.** Two unrelated grids at the same places in opposite orders must be declared.
+**A failed attempt.** The first version refused such an array. That refused most scripts of `test_generated_labels.py`, and three of `test_places.py`, whose labelled results are right. Only a script that goes by position sees a difference, and Stencil cannot tell whether a kernel does. So the change is announced, and not prevented.
 
-**What remains.** A grid with only plain arrays has the same numbers as before, but its output no longer has the other grid's coordinates.
-
-**Test.** `test_a_second_grids_order_is_not_guessed` in `python/tests/test_ambiguous_labels.py`.
+**Test.** `test_a_second_grid_says_that_it_shares_nothing` in `python/tests/test_ambiguous_labels.py`.

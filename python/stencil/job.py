@@ -524,6 +524,12 @@ class Job(JobCore):
         with ExitStack() as learning:
             for axes in {it.grid._axes for it in fields if isinstance(it, TiledField)}:
                 learning.enter_context(axes.undone_on_error())
+                if not (axes.dims or dims) and axes.twins():
+                    print(
+                        f"{path} does not get the axes of another grid of its shape; declare its "
+                        "own grid with dims and coords",
+                        file=sys.stderr,
+                    )
             output = Output(self, venue.resolve_output(path), fields, options, overwrite)
         self._outputs.append(output)
         self._label_fields()

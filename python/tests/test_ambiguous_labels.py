@@ -1,4 +1,4 @@
-"""A script that can be read in two ways is refused, where those give different results."""
+"""A script that can be read in two ways is told so, where those give different results."""
 
 from datetime import date
 from pathlib import Path
@@ -30,13 +30,18 @@ def test_a_calendar_is_not_guessed(tmp_path: Path, days: list[int], calendar: st
 
 
 @pytest.mark.parametrize("other", [NORTHWARD[::-1], NORTHWARD.T])
-def test_a_second_grids_order_is_not_guessed(other: xr.DataArray) -> None:
+def test_a_second_grid_says_that_it_shares_nothing(
+    other: xr.DataArray, tmp_path: Path, capsys: pytest.CaptureFixture[str]
+) -> None:
     with stencil.Job(reference=True) as job:
         first, second = job.grid((3, 3), (1, 1)), job.grid((3, 3), (1, 1))
         first.field("u", NORTHWARD)
-        with pytest.raises(stencil.BadInput, match="another grid of this shape"):
-            second.field("v", other)
-        np.testing.assert_array_equal(second.field("v", NORTHWARD).fetch(), NORTHWARD)
+        job.grid((3, 3), (1, 1)).field("alike", NORTHWARD)
+        assert "another grid" not in capsys.readouterr().err
+        job.output(tmp_path / "out", second.field("plain"))
+        assert "does not get the axes" in capsys.readouterr().err
+        np.testing.assert_array_equal(job.grid((3, 3), (1, 1)).field("v", other).fetch(), other)
+        assert "keeps its order" in capsys.readouterr().err
         for name, like in ("shared", NORTHWARD), ("own", other):
             dims = [*map(str, like.dims)]
             grid = job.grid((3, 3), (1, 1), dims=dims, coords={it: like[it] for it in dims})

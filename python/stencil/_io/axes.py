@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from copy import copy
@@ -85,7 +86,7 @@ class Axes(KnownAxes):
     """Whether arrays must lie at its very points, and may not be staggered from them."""
     twins: Callable[[], Sequence[Axes]] = tuple
     """If it was declared with no labels, those of the job's other grids of its shape. The script
-    may or may not take those for its own, so nothing may depend on that."""
+    may or may not take those for its own."""
     _orders: dict[tuple[Any, ...], str] = field(default_factory=dict)
 
     def __getstate__(self) -> dict[str, Any]:
@@ -267,7 +268,8 @@ class Axes(KnownAxes):
     def _check_twins(
         self, labels: Labels, own_dims: tuple[str, ...], ours: Match, what: str
     ) -> None:
-        """Fails if an array would be laid out otherwise on one of the `twins`."""
+        """Says if an array would be laid out otherwise on one of the `twins`. Labelled results are
+        right either way, so that is not refused."""
 
         def moves(it: Match) -> list[Any]:
             return [*it.order, *(pick if pick is None else pick.tolist() for pick in it.picks)]
@@ -278,10 +280,10 @@ class Axes(KnownAxes):
             except BadInput:
                 continue
             if not theirs.is_in_order and moves(theirs) != moves(ours):
-                raise BadInput(
-                    f"{what} is in another order than an earlier array on another grid of this "
-                    "shape, and it is not known which order this grid has; declare the grid with "
-                    "its dims and coords"
+                return print(
+                    f"{what} keeps its order, although another grid of this shape has another; to "
+                    "choose one, declare the grid with its dims and coords",
+                    file=sys.stderr,
                 )
 
     def _check_centred(self, labels: Labels, alignment: Match, what: str) -> None:
