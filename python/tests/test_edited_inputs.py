@@ -13,7 +13,7 @@ u, dt = begin(), job.variable({0})
 u.upload(np.full(4, {0}))
 u.grid.field("kept", 3.0)
 job.array("own", 1).upload([[{0}]])
-for step in job.steps(6, stencil.State()):
+for step in job.steps(6, stencil.State(dt=dt)):
     job.launch(lambda u, dt: None, u, dt)
     if step == 3:
         die()
@@ -45,8 +45,8 @@ def test_a_resume_names_an_edited_initial_value(
     words = "run", "model.py", "--name", tmp_path.name, *export(cluster, tmp_path)
     output, errors = cluster.run(*words, cwd=tmp_path, env=os.environ | {"NAME": tmp_path.name})
     assert output.split() == ["1.0", "1.0"]
-    named = {it for it in ("u", "own", "dt", "kept") if f"first value of `{it}`" in errors}
-    assert named == {"u", "own", "dt"}
+    named = {it for it in ("u", "own", "state.dt", "kept") if f"first value of `{it}`" in errors}
+    assert named == {"u", "own", "state.dt"}
 
 
 def test_a_huge_mapped_file_is_known_by_its_contents(

@@ -8,7 +8,7 @@
 //! Each message is a header of two little-endian words, its address and its length, and then its
 //! bytes, padded to a whole word.
 
-use crate::{Buffer, Halo, Layout, Link, PartitionId, Schema, Side, TopologyId};
+use crate::{Buffer, Field, Halo, Layout, Link, PartitionId, Schema, Side, TopologyId};
 
 const HEADER: usize = 16;
 
@@ -56,6 +56,14 @@ pub fn keep(mailbox: &mut Buffer, topology: TopologyId, halos: &[Halo]) {
     }
 }
 
+/// The type of a field's messages, and the one topology that carries them, if the driver has said.
+/// It gives them as the name and the order of the field's only label.
+pub fn carrier_of<'a>(field: &Field, schema: &'a Schema) -> Option<(&'a str, TopologyId)> {
+    let label = schema.labels.get(&field.name)?.first()?;
+    let topology = TopologyId(label.order.parse().ok()?);
+    (field.layout == Layout::Messages).then_some((label.name.as_str(), topology))
+}
+
 /// Discards the messages over links that an edit has cut or made. `fields` are a partition's, by
 /// [`FieldId`](crate::FieldId), and `before` and `after` are its links, by [`TopologyId`].
 pub fn follow_edit<'a>(
@@ -64,18 +72,21 @@ pub fn follow_edit<'a>(
     before: &[Vec<Link>],
     after: &[Vec<Link>],
 ) {
-    let carries = |all: &[Vec<Link>], address: Address| {
+    let carries = |all: &[Vec<Link>], address: Address, carrier: Option<TopologyId>| {
         let find = |links: &Vec<Link>| {
             links.binary_search_by_key(&address.link, Link::key).ok().map(|index| links[index])
         };
-        match address.arrived_through {
-            None => all.iter().filter_map(find).any(|link| link.sends),
-            Some(id) => all.get(id.index()).and_then(find).is_some_and(|link| link.receives),
+        let through = |id: TopologyId| all.get(id.index()).and_then(find);
+        match (address.arrived_through, carrier) {
+            (Some(id), _) => through(id).is_some_and(|link| link.receives),
+            (None, Some(id)) => through(id).is_some_and(|link| link.sends),
+            (None, None) => all.iter().filter_map(find).any(|link| link.sends),
         }
     };
     for (field, mailbox) in schema.fields.iter().zip(fields) {
         if let Some(mailbox) = mailbox.filter(|_| field.layout == Layout::Messages) {
-            let is_untouched = |address| carries(before, address) == carries(after, address);
+            let carrier = carrier_of(field, schema).map(|(_, id)| id);
+            let is_untouched = |it| carries(before, it, carrier) == carries(after, it, carrier);
             retain(std::sync::Arc::make_mut(mailbox), is_untouched);
         }
     }

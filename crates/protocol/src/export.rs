@@ -16,9 +16,7 @@ use stencil_model::{
     Schema, Structure, Tile, Tiled, Topology, TopologyId,
 };
 
-pub use topologies::{
-    Pairing, TopologyDescription, TopologyNote, carrier_of, foreign_note, set_up_notes,
-};
+pub use topologies::{Pairing, TopologyDescription, TopologyNote, foreign_note, set_up_notes};
 
 /// The built-in kernel that fills the fields that it writes from an export. Its configuration is
 /// [`crate::client::Origin::loader_config`].

@@ -143,7 +143,8 @@ class Describer:
             own = held._handle.number() if is_value else id(held) if held is thing else repr(held)
             return Description(own)
         if package_of(thing) == "numba" or introspect.is_compiled(thing):
-            return made_of(id(thing), [introspect.body_of_compiled(thing)])
+            own = id(thing), foreign.of_numba(thing)
+            return made_of(own, [introspect.body_of_compiled(thing)])
         if datasets.is_read_on_demand(thing) and id(thing) not in self._on_demand:
             self._on_demand[id(thing)] = foreign.OnDemand(thing)
         if id(thing) in self._on_demand:

@@ -4,9 +4,10 @@ import gc
 import hashlib
 import io
 import os
+import pickle
 import queue
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, MutableSequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
@@ -31,6 +32,8 @@ def made_of(own: Any, parts: Any) -> Description:
 def describe(thing: Any) -> Description:
     """An object shows what it would pickle, which leaves out its caches."""
     kind = type(thing)
+    if isinstance(thing, io.BytesIO | io.StringIO) and thing not in (sys.stdout, sys.stderr):
+        return Description(None if thing.closed else (thing.tell(), _digest(thing.getvalue())))
     if isinstance(thing, io.IOBase):
         return Description(_position(thing))
     if isinstance(thing, np.lib.npyio.NpzFile) or (kind is ZipFile and thing.mode == "r"):
@@ -90,6 +93,25 @@ def _opaque_state(thing: Any) -> Any:
 
 def _has_no_rows_left(cursor: Any) -> bool:
     return all(type(it).__name__ != "Statement" for it in gc.get_referents(cursor))
+
+
+def of_numba(thing: Any) -> bytes | None:
+    """A digest of what an instance of a jitclass, or a typed list or dictionary, holds."""
+
+    def plain(it: Any) -> Any:
+        if not str(type(it).__module__).startswith("numba."):
+            return it
+        if hasattr(kind := getattr(type(it), "_numba_type_", None), "struct"):
+            return [plain(getattr(it, name)) for name in kind.struct]  # type: ignore[union-attr]
+        if isinstance(it, Mapping):
+            return [(key, plain(value)) for key, value in it.items()]
+        return [*map(plain, it)] if isinstance(it, MutableSequence) else it
+
+    return None if (held := plain(thing)) is thing else _digest(held)
+
+
+def _digest(data: Any) -> bytes:
+    return hashlib.sha256(pickle.dumps(data)).digest()
 
 
 def _position(file: io.IOBase) -> Any:

@@ -4,8 +4,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
+use stencil_model::messages::carrier_of;
 use stencil_model::{Kernel, KernelError, Layout, Registry, Task, messages};
-use stencil_protocol::export::{Description, LOAD_KERNEL, Pairing, carrier_of};
+use stencil_protocol::export::{Description, LOAD_KERNEL, Pairing};
 use stencil_zarr::Region;
 
 use super::arrays::{Array, Geometry, Padded};

@@ -11,11 +11,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use stencil_model::messages::carrier_of;
 use stencil_model::*;
 use stencil_protocol::client::Origin;
 use stencil_protocol::export::{
     AxisDescription, Description, FieldDescription, GraphDescription, LOAD_KERNEL,
-    LayoutDescription, PICKLING, carrier_of, code_hash, set_up_notes,
+    LayoutDescription, PICKLING, code_hash, set_up_notes,
 };
 use stencil_protocol::record::decode_scalars;
 

@@ -7,8 +7,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use stencil_model::messages::carrier_of;
 use stencil_model::{
-    AxisLabel, CodeHash, Field, Layout, PartitionId, Schema, Structure, Topology, TopologyId,
+    AxisLabel, CodeHash, Layout, PartitionId, Schema, Structure, Topology, TopologyId,
 };
 
 const GRAPH: &str = "graph";
@@ -59,14 +60,6 @@ fn digest(ends: &[u8]) -> String {
 /// Gives a grid's [`TopologyDescription::foreign`].
 pub fn foreign_note(grid: TopologyId, tiles: impl Iterator<Item = PartitionId>) -> TopologyNote {
     note(grid, FOREIGN, tiles.map(|tile| tile.0.to_string()))
-}
-
-/// The type of a field's messages, and the one topology that carries them, if the driver has said.
-/// It gives them as the name and the order of the field's only label.
-pub fn carrier_of<'a>(field: &Field, schema: &'a Schema) -> Option<(&'a str, TopologyId)> {
-    let label = schema.labels.get(&field.name)?.first()?;
-    let topology = TopologyId(label.order.parse().ok()?);
-    (field.layout == Layout::Messages).then_some((label.name.as_str(), topology))
 }
 
 impl TopologyDescription {
