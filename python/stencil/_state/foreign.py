@@ -33,7 +33,7 @@ def describe(thing: Any) -> Description:
     """An object shows what it would pickle, which leaves out its caches."""
     kind = type(thing)
     if isinstance(thing, io.BytesIO | io.StringIO) and thing not in (sys.stdout, sys.stderr):
-        return Description(None if thing.closed else (thing.tell(), _digest(thing.getvalue())))
+        return Description(None if thing.closed else (thing.tell(), _of_pickle(thing.getvalue())))
     if isinstance(thing, io.IOBase):
         return Description(_position(thing))
     if isinstance(thing, np.lib.npyio.NpzFile) or (kind is ZipFile and thing.mode == "r"):
@@ -107,10 +107,10 @@ def of_numba(thing: Any) -> bytes | None:
             return [(key, plain(value)) for key, value in it.items()]
         return [*map(plain, it)] if isinstance(it, MutableSequence) else it
 
-    return None if (held := plain(thing)) is thing else _digest(held)
+    return None if (held := plain(thing)) is thing else _of_pickle(held)
 
 
-def _digest(data: Any) -> bytes:
+def _of_pickle(data: Any) -> bytes:
     return hashlib.sha256(pickle.dumps(data)).digest()
 
 
