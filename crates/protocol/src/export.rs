@@ -16,9 +16,7 @@ use stencil_model::{
     Schema, Structure, Tile, Tiled, Topology, TopologyId,
 };
 
-pub use topologies::{
-    Pairing, TopologyDescription, TopologyNote, carrier_of, foreign_note, set_up_notes,
-};
+pub use topologies::{Pairing, TopologyDescription, TopologyNote, foreign_note, set_up_notes};
 
 /// The built-in kernel that fills the fields that it writes from an export. Its configuration is
 /// [`crate::client::Origin::loader_config`].
@@ -342,7 +340,8 @@ impl GraphDescription {
     /// Which graphs of `structure` these are.
     pub fn pairing(&self, structure: &Structure) -> Pairing {
         if !self.topologies.is_empty() {
-            return Pairing::new(&self.topologies, structure.schema());
+            return Pairing::new(&self.topologies, structure.schema())
+                .with_edges(&self.topologies, &self.edges);
         }
         let graphs: BTreeSet<_> = self.edges.iter().map(|edge| TopologyId(edge[0])).collect();
         Pairing::of_graphs(&Vec::from_iter(graphs), structure)
