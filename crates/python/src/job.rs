@@ -55,6 +55,8 @@ struct Bookmark(client::Bookmark);
 struct Driver {
     job: client::Job,
     checksum: Option<KernelRef>,
+    /// The moment, the field and the range of partitions of a fetch that has not returned.
+    unanswered: Option<(u64, client::FieldRef, (u32, u32))>,
     bar: Option<bar::Following>,
     /// Whether a call has said that the job has failed or refused its driver.
     has_raised_end: bool,
@@ -72,6 +74,7 @@ impl Job {
         let driver = Unforked::new(Arc::new(Mutex::new(Driver {
             job,
             checksum: None,
+            unanswered: None,
             bar,
             has_raised_end: false,
         })));
@@ -672,11 +675,18 @@ impl Job {
     ) -> PyResult<Pieces<'py>> {
         let (first, last) =
             some.iter().flatten().fold((u32::MAX, 0), |(a, b), &id| (a.min(id), b.max(id)));
-        self.checksum(field, some.as_ref().map(|_| (first, last)))?;
+        // A script that was interrupted asks again, and its rerun will ask only once.
+        let asked = || PyResult::Ok(Some((self.driver()?.job.moment(), field.0, (first, last))));
+        let unanswered = self.driver()?.unanswered;
+        if unanswered != asked()? {
+            self.checksum(field, some.as_ref().map(|_| (first, last)))?;
+        }
+        self.driver()?.unanswered = asked()?;
         let indices =
             indices.into_iter().map(|(start, end, step)| Indices { range: start..end, step });
         let pieces =
             self.call(|job| job.fetch_items(field.0, some.map(partitions), indices.collect()))?;
+        self.driver()?.unanswered = None;
         Ok(pieces.into_iter().map(|(id, piece)| (id.0, PyBytes::new(py, &piece))).collect())
     }
 
@@ -714,7 +724,9 @@ impl Job {
         trail: Option<std::path::PathBuf>,
     ) -> PyResult<()> {
         let (early, made) = files.earlier_uses();
+        let rewind = files.rewind();
         let watch = self.call(|job| {
+            job.rewind_files(&rewind)?;
             job.note_made(made);
             job.watch_files(files::TOOLS, &changed, unobserved_since_ms, &early, trail)
         })?;
@@ -729,6 +741,19 @@ impl Job {
             Ok((job.tenure(), place, job.known_paths()))
         })?;
         tenure.map_or(Ok(()), |tenure| files.add_fence(name, tenure, place, results))
+    }
+
+    fn tell_if_catching_up(&self) -> PyResult<bool> {
+        self.call(client::Job::tell_if_catching_up)
+    }
+
+    fn note_skipped_lines(&self, path: &str, len: u64) -> PyResult<()> {
+        self.driver()?.job.note_skipped_lines(path, len);
+        Ok(())
+    }
+
+    fn drop_repeated_lines(&self) -> PyResult<Vec<(String, u64)>> {
+        Ok(self.driver()?.job.drop_repeated_lines())
     }
 
     fn note_restorable(&self, path: String) -> PyResult<()> {

@@ -14,6 +14,7 @@ use stencil_model::{Iteration, folder_of};
 
 use super::access::FileAccess;
 use super::marks::{ABSENT, Found, Mark, Stores, hash, skew_ms};
+use super::repeats::Repeats;
 
 /// Beyond so many paths, those that the driver has only read or only written are forgotten.
 const PATHS_MAX: usize = 1 << 16;
@@ -31,6 +32,13 @@ pub enum TrailUse {
     Touch,
     /// A library makes the file anew, although it has named it as if to update it.
     Creation,
+    /// It is not to count as ahead, since it has been [put back](super::rewind), or a logger rotates it.
+    Excused,
+}
+
+/// The moment at which an iteration begins.
+pub(super) fn moment_of(iteration: Iteration) -> u64 {
+    iteration.0 << OP_BITS
 }
 
 /// The uses that a process has made before its job opens, each with what it found.
@@ -43,6 +51,9 @@ pub struct EarlyUses {
 impl EarlyUses {
     /// Notes a use of an absolute path. Call it before the use is made.
     pub fn note(&mut self, path: &str, how: TrailUse) {
+        if how == TrailUse::Creation {
+            self.seen.remove(&(path.into(), TrailUse::Of(FileAccess::Update)));
+        }
         if how != TrailUse::Of(FileAccess::Look)
             && self.uses.len() < PATHS_MAX
             && self.seen.insert((path.into(), how))
@@ -80,6 +91,8 @@ pub(super) enum Conflict {
     Updated,
     /// It was resumed, and reads what the exported script later replaced.
     Exported,
+    /// Its tasks have done so.
+    ExportedInput,
     /// It reads a file that unobserved code changes in each run, and not in the same way.
     Unseen,
 }
@@ -93,6 +106,7 @@ struct Used {
     file: Option<PathBuf>,
     is_made: bool,
     is_ahead: bool,
+    is_excused: bool,
     /// Whether it has read it since it last replaced it.
     is_read: bool,
     /// From this moment on, the script may know whether it exists.
@@ -147,6 +161,9 @@ struct OpenTrail {
     /// How many of those were left when some were last forgotten.
     kept: usize,
     repeated: BTreeMap<String, Repeated>,
+    logs: Repeats,
+    /// The paths that tasks have read.
+    inputs: BTreeSet<String>,
     conflict: Option<(String, Conflict)>,
     has_changed: bool,
     /// Why the latest change may not be made.
@@ -168,6 +185,8 @@ impl Trail {
             used: BTreeMap::new(),
             kept: 0,
             repeated: BTreeMap::new(),
+            logs: Repeats::default(),
+            inputs: BTreeSet::new(),
             conflict: None,
             has_changed: false,
             unmarked: None,
@@ -192,14 +211,72 @@ impl Trail {
         self.with_open(|open, _| open.note_change());
     }
 
+    /// Notes that tasks have read `path`. The job itself compares one that its export names.
+    pub fn on_input(&self, path: &str, is_named: bool) {
+        self.with_open(|OpenTrail { inputs, used, stores, conflict, .. }, now| {
+            if inputs.len() < PATHS_MAX
+                && inputs.insert(path.into())
+                && !is_named
+                && used.get(path).is_none_or(|it| it.count == 0)
+                && stores.is_ahead_of_export(path, || Found::at(path, false), now)
+                && stores.file_for(path).is_none_or(|own_mark| !own_mark.exists())
+            {
+                conflict.get_or_insert((path.into(), Conflict::ExportedInput));
+            }
+        });
+    }
+
     pub fn on_op(&self) {
         self.moment.fetch_add(1, Relaxed);
         self.compare_repeated(false);
     }
 
     pub fn on_iteration(&self, iteration: Iteration) {
-        self.moment.fetch_max(iteration.0 << OP_BITS, Relaxed);
+        self.moment.fetch_max(moment_of(iteration), Relaxed);
         self.compare_repeated(false);
+    }
+
+    pub fn moment(&self) -> u64 {
+        self.moment.load(Relaxed)
+    }
+
+    /// Has the next use of `path` judged as the first.
+    pub fn forget(&self, path: &str) {
+        self.with_open(|open, _| open.used.remove(path));
+    }
+
+    /// Notes that this driver may add again what follows the first `len` bytes of a log.
+    pub fn expect_repeats(&self, path: &str, len: u64) {
+        self.with_open(|open, _| {
+            open.logs.begin(path, len, Found::at(path, true).len, &open.stores);
+            if Found::at(path, true).len == len {
+                open.on_unbroken(path);
+            }
+        });
+    }
+
+    /// The lines that follow the set-up's are those of the steps that are skipped.
+    pub fn on_skipped(&self) {
+        self.with_open(|open, _| open.logs.forget(|_| true));
+    }
+
+    pub fn keep_repeated_lines(&self) {
+        self.with_open(|open, _| open.logs.end());
+    }
+
+    pub fn are_repeats_due(&self) -> bool {
+        self.with_open(|open, _| open.logs.is_due()).unwrap_or(false)
+    }
+
+    /// Leaves alone each log that `is_shared` with tasks.
+    pub fn drop_repeats(&self, is_shared: impl Fn(&str) -> bool) -> Vec<(String, u64)> {
+        let compare = |open: &mut OpenTrail, _| {
+            for path in open.logs.compare(is_shared) {
+                open.on_unbroken(&path);
+            }
+            open.logs.unbroken_lens()
+        };
+        self.with_open(compare).unwrap_or_default()
     }
 
     pub fn is_in_first_iteration(&self) -> bool {
@@ -312,6 +389,19 @@ impl OpenTrail {
                 _ = used.file.as_ref().map(fs::remove_file);
             }
         }
+        if how == TrailUse::Of(FileAccess::Add) && used.count == 0 && used.mark.is_none() {
+            used.mark = self.stores.exported_mark(path).filter(|it| it.is_log);
+            used.is_excused |= used.mark.is_some();
+        }
+        if how == TrailUse::Of(FileAccess::Add)
+            && let Some(mark) = used.mark.filter(|it| used.count == 0 && now <= it.first_until)
+        {
+            let len = if mark.first == ABSENT { 0 } else { mark.first };
+            self.logs.begin(path, len, found(true).len, &self.stores);
+        } else if matches!(how, TrailUse::Of(it) if it >= FileAccess::Update && it != FileAccess::Add)
+        {
+            self.logs.forget(|it| it == path);
+        }
         match self.judge(path, &mut used, how, found, now) {
             Ok(Some(access)) => self.follow(path, &mut used, access, found, now),
             Ok(None) => {}
@@ -323,6 +413,16 @@ impl OpenTrail {
         if self.used.len() > self.kept + PATHS_MAX {
             self.used.retain(|_, it| it.mark.is_some());
             self.kept = self.used.len();
+        }
+        self.used.insert(path.into(), used);
+    }
+
+    /// Notes that a log has no lines of later steps, and none twice.
+    fn on_unbroken(&mut self, path: &str) {
+        let Some(mut used) = self.used.remove(path) else { return };
+        used.is_ahead = false;
+        if let Some(mark) = used.mark {
+            self.save(path, &mut used, Mark { is_doubled: false, ..mark });
         }
         self.used.insert(path.into(), used);
     }
@@ -340,6 +440,11 @@ impl OpenTrail {
             TrailUse::Of(access) => access,
             TrailUse::Question => FileAccess::Look,
             TrailUse::Touch | TrailUse::Creation => FileAccess::Replace,
+            TrailUse::Excused => {
+                (used.is_excused, used.is_ahead) = (true, false);
+                self.repeated.remove(path);
+                return Ok(None);
+            }
         };
         if used.misled == Some((access, now)) {
             return Err(Conflict::Misled);
@@ -352,6 +457,7 @@ impl OpenTrail {
             let is_there = here.len != ABSENT;
             let is_remade = access >= FileAccess::Replace || self.is_changed_unobserved(used, here);
             let is_ahead = match used.mark {
+                _ if used.is_excused => false,
                 Some(mark) => mark.is_ahead(here, now) && (is_there || !mark.is_made),
                 None => self.programs.is_some_and(|it| {
                     (it.since..=it.until).contains(&now) && here.changed_ms >= it.first
@@ -364,7 +470,7 @@ impl OpenTrail {
             };
             used.asked = used.asked.into_iter().chain(asked).min();
             if used.mark.is_some_and(|it| asked.is_some_and(|asked| asked <= it.first_until))
-                && !is_remade
+                && !(is_remade || used.is_excused)
                 && is_there == (mark.first == ABSENT)
             {
                 if !is_there && now < mark.first_until {
@@ -384,6 +490,18 @@ impl OpenTrail {
             }
             used.is_made = is_remade || !is_there || mark.is_made;
         }
+        self.judge_contents(path, used, access, found, (mark, now))
+    }
+
+    /// The part of [`Self::judge`] that is the same for each use. `mark` is from before this one.
+    fn judge_contents(
+        &mut self,
+        path: &str,
+        used: &mut Used,
+        access: FileAccess,
+        found: &dyn Fn(bool) -> Found,
+        (mark, now): (Mark, u64),
+    ) -> Result<Option<FileAccess>, Conflict> {
         used.is_ahead &= used.mark.is_none() || mark.is_doubled || now <= mark.until;
         let is_observed = self.unobserved_since_ms.is_none();
         let is_unseen = mark.is_unseen && is_observed && now == 0;
@@ -450,7 +568,9 @@ impl OpenTrail {
                     Mark { first, last: first, is_unseen: true, ..Mark::default() },
                 );
             }
-            None if !is_remade && self.stores.is_ahead_of_export(path, found, now) => {
+            None if !(is_remade || used.is_excused)
+                && self.stores.is_ahead_of_export(path, found, now) =>
+            {
                 return Err(Conflict::Exported);
             }
             _ => {}
@@ -471,12 +591,13 @@ impl OpenTrail {
             self.note_change();
         }
         let is_asked = used.asked.is_some_and(|it| it <= now);
+        let is_rewritten = (FileAccess::Update..=FileAccess::Replace).contains(&access);
+        used.is_read |= is_rewritten && self.inputs.contains(path);
         let is_marked = match access {
             FileAccess::Look | FileAccess::Read => false,
             FileAccess::Update | FileAccess::Add => true,
             _ => used.is_read || is_asked && used.mark.is_none(),
         };
-        let is_rewritten = (FileAccess::Update..=FileAccess::Replace).contains(&access);
         used.is_replaced |= used.is_read && is_rewritten && !path.ends_with('/');
         used.is_left_known &= access <= FileAccess::Read;
         used.is_read = access == FileAccess::Read || used.is_read && access < FileAccess::Replace;
@@ -487,6 +608,7 @@ impl OpenTrail {
         let (is_log, is_update) = (access == FileAccess::Add, access == FileAccess::Update);
         let (last, is_made, is_doubled) = (found(is_log).digest, used.is_made, used.is_ahead);
         if last == ABSENT && !is_log && !is_asked {
+            used.marked = None;
             return;
         }
         let versions = Mark::for_change(used.mark, last, now);
