@@ -20,7 +20,7 @@ MODEL = """
 import os, pathlib, sys, time, stencil
 out, login = sys.argv[1:3]
 
-def keep():
+def keep(u):
     for name in "result", "private/result":
         pathlib.Path(out, name).write_text(os.environ["LICENCE"] * ("/" in name))
 
@@ -29,7 +29,7 @@ with stencil.Job() as job:
     u = job.grid((4, 4), (2, 1)).field("u")
     step = stencil.build("step.c", flags=[f'-DOUT="{out}"']).step if "c" in sys.argv else None
     outputs = [job.output(f"{out}/deep/u.{it}", u, dims=("y", "x")) for it in ("zarr", "nc")]
-    job.launch(step or keep, over=job.subset([0]))
+    job.launch(step or keep, stencil.write(u), over=job.subset([0]))
     for output in outputs:
         output.write(time=0)
     job.wait()
