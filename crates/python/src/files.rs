@@ -495,6 +495,11 @@ impl Files {
         self.rewind().expect(incarnation);
     }
 
+    fn after_naming(&self, path: &str, is_made: bool, has_failed: bool) -> bool {
+        let uses = self.shared.lock();
+        uses.watches().filter(|it| it.after_naming(path, is_made, has_failed)).count() > 0
+    }
+
     fn is_put_back(&self, path: PathBuf) -> bool {
         self.shared.lock().put_back.contains(&*path.to_string_lossy())
     }

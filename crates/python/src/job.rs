@@ -743,6 +743,10 @@ impl Job {
         tenure.map_or(Ok(()), |tenure| files.add_fence(name, tenure, place, results))
     }
 
+    fn may_be_repeating(&self) -> PyResult<bool> {
+        Ok(self.driver()?.job.may_be_repeating())
+    }
+
     fn tell_if_catching_up(&self) -> PyResult<bool> {
         self.call(client::Job::tell_if_catching_up)
     }

@@ -2,7 +2,7 @@
 
 Python announces most uses as audit events. It does not announce a look at a file's properties, or
 what `netCDF4` and `h5py` open, so those functions are wrapped: the libraries' as they are imported,
-and the others while a job is open.
+and the others while a job is open. So are those that fail if a rerun calls them again.
 """
 
 import functools
@@ -16,6 +16,8 @@ from typing import Any, Literal
 Access = Literal["look", "list", "read", "update", "add", "replace", "remove"]
 
 _LOOK, _OPEN, _CREATE = "stencil.look", "stencil.open", "stencil.create"
+MADE, REMOVED = "stencil.made", "stencil.removed"
+"""These follow their calls. Their details are the path, and a list of errors that may be emptied."""
 _EVENTS: dict[str, list[tuple[Access | None, int, int | None]]] = {
     "open": [(None, 0, None)],
     "os.listdir": [("list", 0, None)],
@@ -41,6 +43,10 @@ _SILENT = {
     ("os", "stat"): _LOOK,
     ("os", "lstat"): _LOOK,
     ("os", "access"): _LOOK,
+    ("os", "mkdir"): MADE,
+    ("os", "remove"): REMOVED,
+    ("os", "unlink"): REMOVED,
+    ("os", "rmdir"): REMOVED,
     ("netCDF4._netCDF4", "_tostr"): _OPEN,
     ("netCDF4._netCDF4", "_set_default_format"): _CREATE,
     ("h5py._hl.files", "make_fid"): _OPEN,
@@ -117,5 +123,19 @@ def unwrap_silent_functions() -> None:
 
 def _announce(event: str, plain: Callable[..., Any], /, *arguments: Any, **options: Any) -> Any:
     if (arguments or event == _CREATE) and options.get("dir_fd") is None:
+        if event in (MADE, REMOVED):
+            return _change_names(event, functools.partial(plain, *arguments, **options))
         sys.audit(event, *arguments[:2])
     return plain(*arguments, **options)
+
+
+def _change_names(event: str, call: functools.partial[None]) -> None:
+    try:
+        call()
+    except OSError as error:
+        if isinstance(error, FileExistsError if event == MADE else FileNotFoundError):
+            sys.audit(event, call.args[0], errors := [error.errno])
+            if not errors:
+                return
+        raise
+    sys.audit(event, call.args[0], [])

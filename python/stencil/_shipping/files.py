@@ -9,6 +9,7 @@ import ast
 import atexit
 import os
 import re
+import subprocess
 import sys
 import threading
 import time
@@ -29,7 +30,9 @@ from stencil._shipping import file_contents, file_events, left_behind, unended
 from stencil.errors import Error, Refused
 
 _PROGRAMS = {"subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"}
+_NAMINGS = {file_events.MADE, file_events.REMOVED, "shutil.rmtree"}
 _HEARD = file_events.EVENTS | _PROGRAMS | {"import", "os.utime", "ctypes.dlopen", "ctypes.dlsym"}
+_HEARD |= _NAMINGS
 _OWN_CODE = PACKAGE_FOLDER, "<frozen importlib", "<frozen zipimport"
 _LISTED_MAX = 1000
 """How many of the working directory's files are looked at."""
@@ -241,7 +244,14 @@ def explain(error: BaseException) -> None:
 
 
 def is_refusal(job: _native.Job, error: BaseException) -> bool:
-    """Whether `error` may follow from a denied call of a rerun, and so is no fault of its job."""
+    """Whether `error` may follow from the script's being run again, and is no fault of its job."""
+    kinds = FileExistsError, FileNotFoundError, subprocess.CalledProcessError
+    if isinstance(error, kinds) and job.may_be_repeating():
+        error.add_note(
+            "The script is being run again, and its earlier run may have made or removed a file "
+            "here already. The job is kept: let this step be repeated, and run the script again"
+        )
+        return True
     was_denied = bool(_denials or _files.last_denial())
     return isinstance(error, left_behind.Lacking) or (was_denied and job.is_catching_up())
 
@@ -392,6 +402,8 @@ def _hear(event: str, details: tuple[Any, ...]) -> None:
             is_named = _jobs and isinstance(details[0], str | os.PathLike) and _is_scripts(caller)
             if is_named and (path := _files.resolve(os.fsdecode(details[0]), True)):
                 _files.note_for_reruns(path, "touch")
+        elif event in _NAMINGS:
+            _on_naming(event, details, caller)
         elif event not in _PROGRAMS:
             for path, access in file_events.uses(event, details):
                 _on_use(path, access, event, caller)
@@ -411,6 +423,19 @@ def _hear(event: str, details: tuple[Any, ...]) -> None:
                 _children_before = _children()
             for job in _driven_here():
                 job.before_program(_files.is_observed or _is_own_command(event, details))
+
+
+def _on_naming(event: str, details: tuple[Any, ...], by: FrameType | None) -> None:
+    """Lets a call succeed whose work the earlier run did at this moment."""
+    if not (_jobs and _is_scripts(by) and (path := _files.resolve(os.fsdecode(details[0]), False))):
+        return
+    if event != "shutil.rmtree":
+        if _files.after_naming(path, event == file_events.MADE, bool(details[1])):
+            details[1].clear()
+    elif details[1] is None and not os.path.lexists(path):
+        with suppress(OSError):
+            if _files.after_naming(path, False, True):
+                os.mkdir(path)
 
 
 def _note_bare_descriptor(path: str | None) -> None:

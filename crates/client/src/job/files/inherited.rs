@@ -67,7 +67,7 @@ impl Job {
         // That driver went on beyond its record. There a script may again remove a file if it exists.
         let is_at_end = self.session().is_some_and(|it| it.issued() == it.past().logged);
         let is_compared = match access {
-            FileAccess::Look => is_catching_up && self.files.has_launched,
+            FileAccess::Look => is_catching_up && self.files.has_begun(),
             FileAccess::Read | FileAccess::Update => is_catching_up || is_at_end,
             _ => false,
         };

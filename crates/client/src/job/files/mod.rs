@@ -14,6 +14,7 @@ mod held;
 mod inherited;
 mod known;
 mod marks;
+mod names;
 mod notes;
 mod repeats;
 mod reruns;
@@ -118,6 +119,7 @@ pub(super) struct Files {
     /// Whether a kernel that can use files has been launched: at all, and since the last wait.
     has_launched: bool,
     may_be_running: bool,
+    has_skipped: bool,
     /// The paths that the driver has waited for, each with whether it was to change it.
     waited: BTreeSet<(String, bool)>,
     /// How often each use has been stated since the last wait or restart point.
@@ -141,6 +143,11 @@ pub(super) struct Files {
 impl Files {
     pub(super) fn on_op(&self) {
         self.watch.trail.on_op();
+    }
+
+    /// Whether the script is past its start. A driver that has skipped steps may have launched nothing.
+    fn has_begun(&self) -> bool {
+        self.has_launched || self.has_skipped && self.known.has_uses()
     }
 
     fn on_shared(&self, path: &str, uses: TaskUses) {
@@ -371,7 +378,7 @@ impl Job {
             return Ok(());
         }
         self.learn_of_files();
-        if !is_observed && self.files.has_launched {
+        if !is_observed && self.files.has_begun() {
             let is_repeated = self.files.watch.trail.before_unobserved_program();
             self.check_observed("starts a program", is_repeated)?;
         }

@@ -227,7 +227,7 @@ impl Job {
     pub(super) fn check_not_outdated(&mut self, path: &str, access: FileAccess) -> Result<()> {
         let TaskUses { changed, changed_by_driver, .. } = self.files.known.path(path);
         // A script may well look for old results as it starts.
-        let is_compared = access > FileAccess::Look || self.files.has_launched;
+        let is_compared = access > FileAccess::Look || self.files.has_begun();
         if let Some(changed) = changed.filter(|_| is_compared && access <= FileAccess::Update)
             && let Some(place) = self.session().and_then(|it| it.replayed_place())
             && (changed >= place

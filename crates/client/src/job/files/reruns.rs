@@ -31,6 +31,11 @@ impl Job {
         self.files.watch.trail.moment()
     }
 
+    /// Whether an earlier driver may have done what the script does now, if only after its last call.
+    pub fn may_be_repeating(&self) -> bool {
+        self.session().is_some_and(|it| it.repeated_until().is_some())
+    }
+
     /// Like [`Job::is_catching_up`], for a script that may then leave out changes to its files.
     pub fn tell_if_catching_up(&mut self) -> Result<bool> {
         self.settle_files();
@@ -54,6 +59,7 @@ impl Job {
 
     pub(in crate::job) fn rewind_to_loop(&mut self, has_skipped: bool) -> Result<()> {
         if has_skipped {
+            self.files.has_skipped = true;
             self.drop_repeated_lines();
             self.files.watch.trail.on_skipped();
         }

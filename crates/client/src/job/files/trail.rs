@@ -14,6 +14,7 @@ use stencil_model::{Iteration, folder_of};
 
 use super::access::FileAccess;
 use super::marks::{ABSENT, Found, Mark, Stores, hash, skew_ms};
+use super::names::Names;
 use super::repeats::Repeats;
 
 /// Beyond so many paths, those that the driver has only read or only written are forgotten.
@@ -162,6 +163,7 @@ struct OpenTrail {
     kept: usize,
     repeated: BTreeMap<String, Repeated>,
     logs: Repeats,
+    names: Names,
     /// The paths that tasks have read.
     inputs: BTreeSet<String>,
     conflict: Option<(String, Conflict)>,
@@ -186,6 +188,7 @@ impl Trail {
             kept: 0,
             repeated: BTreeMap::new(),
             logs: Repeats::default(),
+            names: Names::default(),
             inputs: BTreeSet::new(),
             conflict: None,
             has_changed: false,
@@ -299,7 +302,24 @@ impl Trail {
         self.take_unmarked().inspect(|why| eprintln!("warning: {why}"));
     }
 
+    /// Notes that the script has made a folder or removed a name, or has failed to. Returns whether an
+    /// earlier driver did so at this moment.
+    pub fn after_naming(&self, path: &str, is_made: bool, has_failed: bool) -> bool {
+        let note = |OpenTrail { names, stores, .. }: &mut OpenTrail, now| {
+            // As it starts, a script may make a folder to learn whether it has run before.
+            let is_repeated = now > 0 && names.take(path, is_made, now, stores);
+            if now > 0 && (is_repeated || !has_failed) {
+                _ = Names::add(path, is_made, now, stores);
+            }
+            is_repeated
+        };
+        self.with_open(note).unwrap_or(false)
+    }
+
     pub fn before_use(&self, path: &str, how: TrailUse) {
+        if how == TrailUse::Of(FileAccess::Update) {
+            self.compare_repeated(false);
+        }
         self.with_open(|open, now| {
             // As it starts, a script may well list its inputs in a folder that has its results.
             if how == TrailUse::Of(FileAccess::Look) && now > 0 && Path::new(path).is_dir() {
@@ -350,8 +370,12 @@ impl Trail {
             repeated.retain(|path, it| {
                 let is_over = is_final || now > it.until;
                 let is_due = is_over || it.count.is_power_of_two() && !it.is_compared;
+                // One that stays open beyond that iteration gets the records of new steps too.
+                if is_due && is_open(path) {
+                    return now >> OP_BITS <= it.until >> OP_BITS;
+                }
                 it.is_compared = true;
-                if is_due && !is_open(path) && hash(path) != it.hash {
+                if is_due && hash(path) != it.hash {
                     conflict.get_or_insert((path.clone(), Conflict::Updated));
                 }
                 !is_over

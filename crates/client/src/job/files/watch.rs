@@ -76,6 +76,12 @@ impl FileWatch {
         }
     }
 
+    /// Notes that the script has made a folder or removed a name, or has failed to since that was
+    /// done already. Returns whether an earlier driver did so at this moment.
+    pub fn after_naming(&self, path: &str, is_made: bool, has_failed: bool) -> bool {
+        !self.is_in_output(path) && self.trail.after_naming(path, is_made, has_failed)
+    }
+
     pub(super) fn make_lasting(&self, path: String, access: FileAccess) {
         self.lasting.lock().insert((path, access));
     }

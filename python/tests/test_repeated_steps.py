@@ -1,0 +1,66 @@
+"""A step that a rerun repeats gives the earlier run's answer, or leaves the job unharmed."""
+
+from pathlib import Path
+
+import pytest
+from support import Cluster
+from test_driver_files import drive  # noqa: F401
+from test_files_put_back import LOOP, STATE, both_ways
+from test_skipped_effects import Drive
+
+NAMINGS = {
+    "remove": "Path(f's{step}').touch(); step and os.remove(f's{step - 1}')",
+    "folders": "os.mkdir(f's{step}'); step and shutil.rmtree(f's{step - 1}')",
+}
+
+
+@both_ways
+@pytest.mark.parametrize("case", NAMINGS)
+def test_it_may_make_and_remove_the_same_names(drive: Drive, how: str, case: str) -> None:  # noqa: F811
+    script = LOOP.format(before="", state=STATE, body=NAMINGS[case], answer="*glob.glob('s?')")
+    drive(how, script, "die", code=9)
+    assert drive(how, script)[0] == "s5"
+
+
+def test_a_call_that_failed_fails_again(drive: Drive) -> None:  # noqa: F811
+    before = "def make(name):\n    try: return os.mkdir(name)\n    except OSError: return 'there'"
+    body = "assert [make(f's{step}') for _ in 'ab'] == [None, 'there']"
+    script = LOOP.format(before=before, state=None, body=body, answer="step")
+    drive("run", script, "die", code=9)
+    assert drive("run", script)[0] == "5"
+
+
+def test_a_program_that_cannot_be_repeated_does_not_fail_the_job(
+    drive: Drive,  # noqa: F811
+    cluster: Cluster,
+    tmp_path: Path,
+) -> None:
+    body = "subprocess.run(['mkdir', f's{step}'], check=not is_mended)"
+    script = LOOP.format(before="", state=STATE, body=body, answer="len(glob.glob('s?'))")
+    drive("run", script, "die", code=9)
+    assert "The job is kept" in drive("run", script, code=1)[1]
+    assert cluster.job(tmp_path.name)["state"] != "failed"
+    assert drive("run", script, "mended")[0] == "6"
+
+
+def test_an_update_that_spans_a_fetch_is_compared(drive: Drive, tmp_path: Path) -> None:  # noqa: F811
+    body = "m = np.memmap('sum', float, 'r+' if step else 'w+', shape=4); m += u.fetch() + 1; del m"
+    script = LOOP.format(before="", state=STATE, body=body, answer="np.fromfile('sum')[0]")
+    drive("run", script, "die", code=9)
+    # It would otherwise be put back.
+    (tmp_path / "other name").hardlink_to(tmp_path / "sum")
+    assert "has repeated an update" in drive("run", script, code=3)[1]
+
+
+def test_its_first_listing_may_not_show_the_next_launchs_files(drive: Drive) -> None:  # noqa: F811
+    script = """
+    os.makedirs("out", exist_ok=True)
+    begin()
+    for step in job.steps(5, stencil.State()):
+        assert len(os.listdir("out")) == step
+        job.launch(lambda step: np.save(f"out/{step}", 0), step)
+        if step == 3:
+            die()
+    """
+    drive("run", script, "die", code=9)
+    assert "out`, which later steps have changed" in drive("run", script, code=3)[1]
