@@ -726,7 +726,7 @@ impl Job {
         let (early, made) = files.earlier_uses();
         let rewind = files.rewind();
         let watch = self.call(|job| {
-            job.rewind_files(&rewind)?;
+            job.rewind_files(&rewind, trail.is_some())?;
             job.note_made(made);
             job.watch_files(files::TOOLS, &changed, unobserved_since_ms, &early, trail)
         })?;

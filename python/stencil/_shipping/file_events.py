@@ -17,7 +17,7 @@ Access = Literal["look", "list", "read", "update", "add", "replace", "remove"]
 
 _LOOK, _OPEN, _CREATE = "stencil.look", "stencil.open", "stencil.create"
 MADE, REMOVED = "stencil.made", "stencil.removed"
-"""These follow their calls. Their details are the path, and a list of errors that may be emptied."""
+"""These follow their calls, with the path and a list of errors that may be emptied."""
 _EVENTS: dict[str, list[tuple[Access | None, int, int | None]]] = {
     "open": [(None, 0, None)],
     "os.listdir": [("list", 0, None)],

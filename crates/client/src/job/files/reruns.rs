@@ -10,15 +10,15 @@ use crate::{Job, Result};
 
 impl Job {
     /// Keeps copies of the driver's files for its reruns, and puts back those of earlier drivers.
-    /// Call it before [`Job::watch_files`].
-    pub fn rewind_files(&mut self, rewind: &Arc<Rewind>) -> Result<()> {
+    /// Call it before [`Job::watch_files`]. With no trail, nothing would delete them, so none are kept.
+    pub fn rewind_files(&mut self, rewind: &Arc<Rewind>, has_trail: bool) -> Result<()> {
         let past = self.backend()?.past();
         let export = past.origin.as_ref().map(|it| &it.contents.description);
         let cut = export.filter(|it| it.restart_point.is_some()).map(|it| Iteration(it.iteration));
         let ahead = past.newest_point.as_ref().map(|it| it.at.iteration).or(cut).map(moment_of);
         let exported = export.and_then(|it| it.author).map(|[job, _]| job);
         let is_rerun = self.driver_number()?.number > 1;
-        let job = self.incarnation().map(|it| (it.0, &self.files.watch));
+        let job = self.incarnation().filter(|_| has_trail).map(|it| (it.0, &self.files.watch));
         match rewind.open(job, exported, is_rerun, ahead.filter(|&it| it > 0)) {
             Ok(following) => self.files.following = following,
             Err(path) => self.refuse_once(&path, "has begun another job")?,
@@ -104,6 +104,10 @@ impl Job {
     /// Drops what this driver has added to its logs again. Returns those that may get more such
     /// lines, each with the length that it would have after an unbroken run.
     pub fn drop_repeated_lines(&mut self) -> Vec<(String, u64)> {
+        // The new lines may be its successor's.
+        if self.tenure().is_some_and(|it| it.is_lost()) {
+            return Vec::new();
+        }
         let Files { known, watch, .. } = &self.files;
         watch.trail.drop_repeats(|path| {
             let uses = known.path(path);
