@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import sysconfig
 from pathlib import Path
 
 import pytest
@@ -59,3 +60,31 @@ def test_another_command_that_has_cleared_them_is_refused(cluster: Cluster, tmp_
     assert python(cluster, tmp_path, "model.py").returncode == 9
     done = python(cluster, tmp_path, "model.py", "again")
     assert done.returncode and "the script has removed" in done.stderr
+
+
+CLEARER = """
+#include <Python.h>
+void clear(void) { unlink("out/0.npy"); }
+static PyObject *call(PyObject *module, PyObject *none) { clear(); Py_RETURN_NONE; }
+static PyMethodDef methods[] = {{"clear", call, METH_NOARGS}, {0}};
+static PyModuleDef module = {PyModuleDef_HEAD_INIT, "clearer", NULL, -1, methods};
+PyObject *PyInit_clearer(void) { return PyModule_Create(&module); }
+"""
+
+
+@pytest.mark.parametrize(
+    "clear",
+    [
+        "import ctypes; ctypes.CDLL(None).unlink(b'out/0.npy')",
+        "import ctypes; ctypes.CDLL('./clearer.so').clear()",
+        "import clearer; clearer.clear()",
+    ],
+)
+def test_compiled_code_cannot_clear_them(cluster: Cluster, tmp_path: Path, clear: str) -> None:
+    line = "cc", "-shared", "-fPIC", "-I", sysconfig.get_path("include"), "-xc", "-", "-oclearer.so"
+    subprocess.run(line, input=CLEARER.encode(), cwd=tmp_path, check=True)
+    (tmp_path / "model.py").write_text(SCRIPT % clear)
+    assert python(cluster, tmp_path, "model.py").returncode == 9
+    assert "Start the script with `stencil run`" in python(cluster, tmp_path, "model.py").stderr
+    python(cluster, tmp_path, "-m", "stencil", "run", "model.py").check_returncode()
+    assert sorted(it.stem for it in tmp_path.glob("out/*")) == [*"0123"]

@@ -15,17 +15,18 @@ from test_skipped_effects import Drive, export
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
 
-def test_compiled_code_in_a_plain_rerun_cannot_remove_a_result(
+def test_a_plain_rerun_with_other_arguments_cannot_remove_a_result(
     cluster: Cluster, tmp_path: Path
 ) -> None:
-    clear = "import ctypes; ctypes.CDLL(None).unlink(b'out/0.npy')"
-    (tmp_path / "model.py").write_text(CLEARS % clear)
-    for _ in range(2):
-        python(cluster, tmp_path, "model.py")
+    (tmp_path / "model.py").write_text(CLEARS % "os.system('rm -rf out')")
+    for word in "first", "again":
+        python(cluster, tmp_path, "model.py", word)
     assert (tmp_path / "out/0.npy").exists()
 
 
-def test_nor_can_that_of_a_replaced_plain_driver(cluster: Cluster, tmp_path: Path) -> None:
+def test_nor_can_the_compiled_code_of_a_replaced_plain_driver(
+    cluster: Cluster, tmp_path: Path
+) -> None:
     script = f"""
 import ctypes, sys, stencil
 with stencil.Job("{tmp_path.name}", workers=1):

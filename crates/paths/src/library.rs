@@ -130,6 +130,14 @@ pub fn report_to(address: &str) -> bool {
     functions.wake().map(|()| unsafe { (functions.observe_process)(address.as_ptr()) }).is_ok()
 }
 
+/// The same for a process that has loaded the library itself.
+pub(crate) fn report_late_to(address: &CStr) {
+    if let Some(Ok(functions)) = LOADED_LATE.get() {
+        // SAFETY: it copies the C string.
+        unsafe { (functions.observe_process)(address.as_ptr()) };
+    }
+}
+
 /// Has this process, and the programs that it starts from now on, report to no observer.
 pub fn stop_reporting() {
     report_to("");

@@ -99,6 +99,16 @@ impl Observer {
         library::report_to(self.address())
     }
 
+    /// Begins or ceases to observe the code that this process has loaded so far. It does nothing if
+    /// the library was preloaded, since the process may then report to the one that started it.
+    pub fn observe_loaded_code(&self, is_wanted: bool) -> io::Result<()> {
+        if is_wanted {
+            library::attach()?;
+        }
+        library::report_late_to(if is_wanted { &self.address } else { c"" });
+        Ok(())
+    }
+
     /// Observes this thread, and those that it starts, during `action`. The files that they open
     /// belong to `owner`. A process that did not preload the library must [attach](crate::attach).
     pub fn observe_thread<T>(&self, owner: u64, action: impl FnOnce() -> T) -> T {

@@ -426,6 +426,11 @@ impl Files {
         Ok(variables.filter_map(|(name, value)| Some((name.into(), value?.into()))).collect())
     }
 
+    /// Has the libraries that are loaded by now answer to that guard too, or else none any longer.
+    fn guard_compiled_code(&self, is_wanted: bool) -> PyResult<()> {
+        Ok(self.guard.get().map_or(Ok(()), |it| it.observe_loaded_code(is_wanted))?)
+    }
+
     #[getter]
     fn is_observed(&self) -> bool {
         self.observer.get().is_some()

@@ -27,6 +27,7 @@ from stencil import _native
 from stencil._capture.origin import PACKAGE_FOLDER, is_listed, is_users_file
 from stencil._libraries.linking import dependencies
 from stencil._shipping import file_contents, file_events, left_behind, unended
+from stencil._shipping.guard import Guard
 from stencil.errors import Error, Refused
 
 _PROGRAMS = {"subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"}
@@ -56,8 +57,8 @@ _outputs: dict[_native.Job, tuple[tuple[Path, Callable[[str], bool] | None], ...
 _has_unheard_code = _has_started_program = False
 _protected: str | None = None
 """The job that this command's last run left unended, until the script opens one."""
-_guard: dict[str, str] = {}
-"""The variables that keep programs from its results meanwhile."""
+_guards: list[Guard] = []
+"""What keeps other code than Python's from its results meanwhile, if anything."""
 _children_before: set[str] | None = None
 """The process's children before it started a program unobserved, until the next launch."""
 _programs: list[Any] = []
@@ -111,10 +112,7 @@ def listen_to_script() -> None:
     """Call it as a script begins that lacks the preloaded library."""
     if _protect_unended_job():
         with suppress(OSError):
-            _guard.update(_files.guard_programs())
-        for variable in _guard.items():
-            # Programs inherit it, but the script's own view of its variables stays as it is.
-            os.putenv(*variable)
+            _guards.append(Guard(_files))
     listen()
 
 
@@ -151,11 +149,8 @@ def follow(job: _native.Job, name: str, trail: Path | None) -> None:
     """Call it as soon as a job has been opened, with its trail's folder if it can be rerun."""
     global _protected
     listen()
-    while _guard:
-        variable = _guard.popitem()[0]
-        os.putenv(variable, os.environ[variable]) if variable in os.environ else os.unsetenv(
-            variable
-        )
+    while _guards:
+        _guards.pop().lift()
     if not _jobs:
         left_behind.clear()
     if name == os.environ.get("STENCIL_JOB") and not job.exported_place():
@@ -395,6 +390,9 @@ def _hear(event: str, details: tuple[Any, ...]) -> None:
             _on_import(*details[:2])
         elif event.startswith("ctypes."):
             _on_foreign_library(getattr(details[0], "_name", details[0]), caller)
+            for guard in _guards if _has_unheard_code and event == "ctypes.dlsym" else ():
+                guard.cover_compiled_code()
+                guard.before_lookup(*details)
             if _files.is_observed and "libc.so" in str(getattr(details[0], "_name", "")):
                 # The C library's own handle would lead past the preloaded one.
                 details[0]._handle = sys.modules["ctypes"].CDLL(None)._handle
@@ -567,4 +565,6 @@ def _on_compiled_code(source: object) -> None:
 def _note_unheard_code() -> None:
     global _has_unheard_code
     _has_unheard_code = True
+    for guard in _guards:
+        guard.cover_compiled_code()
     _files.note_unheard_code()

@@ -1,0 +1,52 @@
+"""Keeps a plain rerun's programs and compiled code from its job's results, until that is open.
+
+The process lacks the preloaded library. Programs get it from their environment, and compiled code
+has its imports pointed at it.
+"""
+
+import os
+import sys
+from importlib.machinery import ExtensionFileLoader
+from types import ModuleType
+from typing import Any
+
+from stencil import _native
+
+
+class Guard:
+    """It stands from its making until `lift`."""
+
+    def __init__(self, files: _native.Files) -> None:
+        self._files, self._variables = files, files.guard_programs()
+        self._exec_module = ExtensionFileLoader.exec_module
+        self._handles: dict[Any, int] = {}
+        for variable in self._variables.items():
+            # Programs inherit it, but the script's own view of its variables stays as it is.
+            os.putenv(*variable)
+
+    def cover_compiled_code(self) -> None:
+        """Covers what has been loaded so far, and each extension module from now on."""
+
+        def exec_module(loader: ExtensionFileLoader, module: ModuleType) -> None:
+            self._files.guard_compiled_code(True)
+            self._exec_module(loader, module)
+
+        self._files.guard_compiled_code(True)
+        ExtensionFileLoader.exec_module = exec_module  # type: ignore[method-assign, assignment]
+
+    def before_lookup(self, library: Any, name: object) -> None:
+        """Call it before `ctypes` finds a function. One of the C library has no import to point."""
+        source = getattr(library, "_name", "")
+        if source is None or "libc.so" in str(source):
+            own = sys.modules["ctypes"].CDLL(self._variables["LD_PRELOAD"].split(":")[0])
+            first = self._handles.setdefault(library, library._handle)
+            library._handle = own._handle if hasattr(own, str(name)) else first
+
+    def lift(self) -> None:
+        """Leaves the protection to the job."""
+        for name in self._variables:
+            os.putenv(name, os.environ[name]) if name in os.environ else os.unsetenv(name)
+        for library, handle in self._handles.items():
+            library._handle = handle
+        ExtensionFileLoader.exec_module = self._exec_module  # type: ignore[method-assign]
+        self._files.guard_compiled_code(False)
