@@ -32,7 +32,7 @@ a resume is refused too, and must give it a new name. An input over which the jo
 
 ## The options
 
-None of the others was built or timed then. The first [has been since](putting-the-drivers-files-back.md).
+None of the others was built or timed then. The first has been built since, [and proved not to be always right](putting-the-drivers-files-back.md).
 
 | Option | Verdict |
 |---|---|

@@ -1,63 +1,51 @@
-# Putting the driver's files back
+# Putting the driver's files back: an attempt that failed
 
 ## The problem
 
 A rerun repeats steps, and finds the files that its earlier run left at the end of them. [Marks](marks-beside-the-files.md) refuse a rerun that depends on those.
-But some wrong scripts make the same calls as sound ones, so records and rows were added twice with no error. Many refused scripts also have a right answer.
+But some wrong scripts make the same calls as sound ones, so records and rows are added twice with no error. That journal called one option always right: put the driver's files back, as tasks' are.
 
-## The design
+## What was built
 
-A file is copied before its first change after each restart point, if the script has read it or updates it in place. A file that is only overwritten needs no copy, so large outputs cost nothing.
-The copies are [those of tasks](undoing-files.md), and each is named by the moments between which the file had that version. The first is kept for the set-up, and the others until a later point is committed.
+- A file that the script had read, or updated in place, was copied before its first change after each restart point, with [the tasks' code](undoing-files.md). The limits were 64 MiB a file and 256 MiB in all.
+- A rerun or a resume put that copy back at its first use, if the file was as the earlier driver had left it. The later version was set aside, and returned if the rerun did not get there.
+- A file that had only been made stayed, and so did all files of a script that asked `job.is_catching_up`.
+- A log was not cut back, since other programs may add to it. Instead, the bytes that a rerun added were dropped while they repeated the earlier run's.
 
-| Choice | Why |
+Counters, open and closed NetCDF files, and tables of rows then ended as after an unbroken run, through two kills, under `stencil run` and plain `python`, with and without a state.
+
+## How it failed
+
+An independent tester (a model) tried other sound scripts. Each of these had been right, or had been refused with its files whole. Now it exited with 0.
+
+| Script | Outcome |
 |---|---|
-| Put a file back at its first use, and not as the rerun starts | What the rerun never uses is never touched |
-| Only if it is as the earlier driver left it | A user's edit stays, and the marks then refuse as before |
-| A thread touches a file four times a second | A driver that dies with a file open cannot say how it left that. A change over 2 s after its last touch is somebody else's |
-| That file is locked | Before the job opens, the earlier driver is not fenced, so nothing is put back while it lives |
-| Set the later version aside first | It returns if the rerun does not get there. If the rerun writes another, it is kept for good |
-| A dataset that stays open is copied at each point, and put back in the set-up | Its library reads the count of records as it opens the file |
-| A script that asks `job.is_catching_up` gets nothing back | It may leave out the very writes that would restore the file |
+| Writes a record by index, unless the step's snapshot exists | `[-- -- -- -- 4 5]` for `[0 1 2 3 4 5]` |
+| Converts an input once, and then makes a flag | It went on with 5 for 5000 |
+| Inserts into a database, unless its own file of progress is beyond the step | Ten rows for six |
+| Adds a row, unless the step's flag exists | `0 1 0 1` for `0 1 0 1 0 1` |
+| Appends frames of several lines, one of which holds the time | A frame lost its first line, and the file could not be read |
+| Notes each appended record's offset in an index | The index led to other records |
+| Shares a log with a program whose rows look alike, or that is writing | Its own new rows were lost, or up to 1,127 of the other's lines |
+| Shares a small file with another program | The other's change was undone |
+| Maps an input that its loop replaces | It read 3.0 for 100.0 |
 
-## Logs
+The old bug repeats records, and this lost them, so it was undone. `python/tests/test_repeated_steps.py` keeps three of those scripts.
 
-To cut a log back would take away the lines of other programs, such as an ensemble's other members, and the last messages of the run that died. Nothing says who added which bytes.
-So the rerun adds its lines, and those that repeat the earlier run's exactly are dropped. The comparison begins at the length that the log had at that moment, so a line that an unbroken run has twice stays twice.
-Another program's line can be lost only if it is added between the last look at the length and the cut, which are successive system calls.
+## Why
 
-## Resumes
+**Files must go back together, and they cannot.** One file tells a script what to do with another. If only some go back, the rerun finds a mix of two times that never existed.
+Yet a file that was only made cannot go back:
 
-A resumed job takes over the copies of the exported one, if that has not finished and its driver is dead. Up to 64 MiB or 255 copies from before the newest committed point are kept for that, which serves a job that stopped soon after its export, as at a time limit.
-To serve any export, each would need copies of its own, and the driver does not hear of exports. Other resumes are judged by the lasting marks.
+    os.path.exists("seed") or save("seed", draw())        # a rerun must be told True
+    print(found := os.path.exists("done")); found or touch("done")  # and here False
 
-## The option is not always right
+If the seed is taken away, the rerun draws another, and is refused for ever. The two make the same calls, so no answer serves both.
+Tasks have no such trouble, since their contract makes them repeat themselves exactly.
 
-The earlier journal called it so. It is not, for a file that the earlier run only made:
+**Nothing says who wrote which bytes.** Equal lines may be repeats, new rows, or another program's.
 
-    os.path.exists("seed") or save("seed", draw())   # a rerun must be told True
-    print(os.path.exists("done")); touch("done")     # a rerun must be told False
+## What is left to try
 
-The first is how a script makes its reruns repeatable, and the documents allow it. If the seed is taken away, the rerun draws another, and is refused for ever.
-If the second makes its file only when that is missing, the two make the same calls up to the answer. So no answer serves both, and such a file stays.
-One that the earlier run went on to change is taken away, since it is neither a seed nor a cache.
-
-## What failed
-
-- The first plan copied a new dataset at its first update. If a script makes it in two openings, a rerun that skips the making would get half a file. So such a copy counts only if the file stays open.
-- Copies were at first lost track of, since their folder existed before the first mark, whose making had linked it to the job.
-
-## What remains
-
-None of the detection could be deleted. It serves every file that has no copy: large ones, edited ones, and those of jobs that earlier releases began.
-
-- SQLite databases. Their files belong together, and other programs may write them while the script has them open.
-- Files of over 64 MiB, which would be copied at each point.
-- Rows that differ in each run, as by a time of day.
-- What compiled code and programs do under plain `python`.
-- A rerun that is killed leaves a file at an earlier version until the next run under its name.
-
-## Cost
-
-A copy and two syncs for each such file after each restart point. Points are spaced so that this and their other waits take about a tenth of the driver's time.
-On disk, each file has its first copy and those since the newest committed point, besides those for resumes. Before the job opens, copies are held in memory.
+Put a file back only if the script has changed no other that stays, and drop only whole batches of lines, only in repeated steps. That was drafted, but not run.
+It would serve few real scripts, since one table of rows or one flag turns it off, and it does not settle shared logs.

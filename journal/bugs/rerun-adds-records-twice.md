@@ -6,8 +6,6 @@
 
 **Cause.** Nothing put the driver's files back, and these uses look like those of sound scripts.
 
-**Fix.** [Datasets are put back, and repeated rows are dropped](../putting-the-drivers-files-back.md).
+**Attempt.** Datasets were put back, and repeated rows were dropped. [That lost the records of sound scripts](../putting-the-drivers-files-back.md), and was undone. The bug is open.
 
-**What remains.** [Databases, large files, and questions about files that were only made](../putting-the-drivers-files-back.md#what-remains).
-
-**Test.** `test_its_files_end_as_after_an_unbroken_run` in `python/tests/test_files_put_back.py`.
+**Test.** `testing/known_issues/driver/rerun_repeats_a_librarys_update.py`, which is expected to fail.

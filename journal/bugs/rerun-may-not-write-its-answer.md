@@ -8,4 +8,4 @@
 
 **Fix.** As it finishes, the driver states again each of its last 32 files that has changed since. A rerun may also replace such a file if it is empty, as an earlier rerun may have left it.
 
-**Test.** `test_the_rerun_of_a_finished_job_writes_its_answer_again` in `python/tests/test_files_put_back.py`.
+**Test.** `test_the_rerun_of_a_finished_job_writes_its_answer_again` in `python/tests/test_repeated_steps.py`.

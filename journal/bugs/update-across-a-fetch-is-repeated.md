@@ -6,6 +6,6 @@
 
 **Cause.** The comparison of a repeated update was dropped if the file was open at the next call.
 
-**Fix.** Such a file [is now put back](../putting-the-drivers-files-back.md). If it cannot be, the comparison waits until the file is closed, or the iteration has ended.
+**Fix.** The comparison waits until the file is closed, or the iteration has ended. So the rerun is refused, though only after it has changed the file.
 
 **Test.** `test_an_update_that_spans_a_fetch_is_compared` in `python/tests/test_repeated_steps.py`.

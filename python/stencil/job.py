@@ -28,7 +28,6 @@ from stencil._lints import stalls, syntax
 from stencil._mesh.connectivity import Connectivity, On
 from stencil._shipping import files
 from stencil._shipping.trail import Trail
-from stencil._state.effects import complete_logs
 from stencil.control import Branch, Loop
 from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField, swap
@@ -548,7 +547,6 @@ class Job(JobCore):
             output.flush()
         if self._heirs:
             take_inheritance(self)
-        complete_logs(self._native)
 
     def _end_by_exit_code(self) -> None:
         """Does all that finishing does but the last step, which the exit code must decide."""

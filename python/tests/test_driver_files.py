@@ -376,11 +376,10 @@ def test_a_rerun_does_not_count_twice_in_a_file(drive, tmp_path, how, place):
     """
     (tmp_path / "count").write_text("0")
     drive(how, script, place, "die", code=9)
-    # With another command line, a plain script is not known until its job opens.
-    is_unknown = (how, place) == ("python", "before")
-    if is_unknown:
-        assert "count`, which its earlier run read" in drive(how, script, place, code=1)[1]
-    assert drive(how, script, place, *["mended"] * is_unknown)[0] == "1"
+    errors = drive(how, script, place, code=1 + 2 * (how == "run"))[1]
+    assert "count`, which its earlier run read" in errors
+    assert place == "before" or (tmp_path / "count").read_text() == "1"
+    assert drive(how, script, place, "mended")[0] == "1"
 
 
 @pytest.mark.parametrize("how", ["python", "run"])
@@ -427,16 +426,20 @@ def test_an_update_just_before_the_driver_dies_is_not_repeated(drive, tmp_path, 
     begin()
     job.launch(lambda: None)
     job.wait()
+    if is_mended:
+        shutil.copy("original.nc", "sum.nc")
     with netCDF4.Dataset("sum.nc", "r+") as file:
         file.total = total = file.total + 1
     if "die" in sys.argv:
         os._exit(9)
     print(total)
     """
-    with netCDF4.Dataset(tmp_path / "sum.nc", "w") as file:
-        file.total = 0
+    for name in "original.nc", "sum.nc":
+        with netCDF4.Dataset(tmp_path / name, "w") as file:
+            file.total = 0
     drive(how, script, "die", code=9)
-    assert drive(how, script)[0] == "1"
+    assert "copying an original" in drive(how, script, code=1 + 2 * (how == "run"))[1]
+    assert drive(how, script, "mended")[0] == "1"
 
 
 @pytest.mark.parametrize("how", ["python", "run"])

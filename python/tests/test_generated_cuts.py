@@ -51,11 +51,13 @@ PARTS = [
 
 
 def results(*folders: Path) -> dict[Path, object]:
-    """The files of a run that went through these folders."""
+    """The files of a run that went through these folders. A log may repeat lines."""
     found: dict[Path, object] = {}
     for folder in folders:
         for path in filter(Path.is_file, folder.rglob("[!.]*")):
-            found[path.relative_to(folder)] = path.read_bytes()
+            data = path.read_bytes()
+            lines = [*dict.fromkeys(data.splitlines())]
+            found[path.relative_to(folder)] = lines if path.suffix == ".log" else data
     return found
 
 

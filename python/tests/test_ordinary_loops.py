@@ -71,3 +71,21 @@ def test_it_goes_on_from_its_newest_point(drive: Drive, how: str, case: str) -> 
 def test_a_closed_dataset_is_not_flushed(drive: Drive) -> None:  # noqa: F811
     script = LOOP.format(SCIPY, "file.variables['x'][step] = step", "file.variables['x'][:]")
     assert drive("run", script)[0] == f"from 0 {WHOLE}"
+
+
+RETRIES = """
+import threading
+
+def save(step):
+    try:
+        Path(f"{step}.out").touch()
+    except OSError:
+        threading.Timer(1, save, [step]).start()
+"""
+
+
+def test_a_timer_that_may_try_again_is_no_heartbeat(drive: Drive) -> None:  # noqa: F811
+    body = "threading.Timer(600 * ('die' in sys.argv), save, [step]).start()"
+    script = LOOP.format(RETRIES, body, "range(6)")
+    assert "must repeat" in drive("run", script, "die", code=9)[1]
+    assert drive("run", script)[0] == f"from 0 {WHOLE}"

@@ -5,8 +5,23 @@ from pathlib import Path
 import pytest
 from support import Cluster
 from test_driver_files import drive  # noqa: F401
-from test_files_put_back import LOOP, STATE, both_ways
-from test_skipped_effects import Drive
+from test_skipped_effects import NETCDF, Drive
+
+LOOP = """
+from pathlib import Path
+{before}
+u = begin()
+for step in job.steps(6, {state}):
+    job.launch(lambda u: None, u)
+    {body}
+    if step == 3:
+        die()
+job.finish()
+print({answer})
+"""
+STATE = "stencil.State()"
+both_ways = pytest.mark.parametrize("how", ["python", "run"])
+both_loops = pytest.mark.parametrize("state", ["None", STATE])
 
 NAMINGS = {
     "remove": "Path(f's{step}').touch(); step and os.remove(f's{step - 1}')",
@@ -43,12 +58,10 @@ def test_a_program_that_cannot_be_repeated_does_not_fail_the_job(
     assert drive("run", script, "mended")[0] == "6"
 
 
-def test_an_update_that_spans_a_fetch_is_compared(drive: Drive, tmp_path: Path) -> None:  # noqa: F811
+def test_an_update_that_spans_a_fetch_is_compared(drive: Drive) -> None:  # noqa: F811
     body = "m = np.memmap('sum', float, 'r+' if step else 'w+', shape=4); m += u.fetch() + 1; del m"
     script = LOOP.format(before="", state=STATE, body=body, answer="np.fromfile('sum')[0]")
     drive("run", script, "die", code=9)
-    # It would otherwise be put back.
-    (tmp_path / "other name").hardlink_to(tmp_path / "sum")
     assert "has repeated an update" in drive("run", script, code=3)[1]
 
 
@@ -64,3 +77,46 @@ def test_its_first_listing_may_not_show_the_next_launchs_files(drive: Drive) -> 
     """
     drive("run", script, "die", code=9)
     assert "out`, which later steps have changed" in drive("run", script, code=3)[1]
+
+
+UNLESS_DONE = "if not os.path.exists(f'done{step}'): %s; Path(f'done{step}').touch()"
+GUARDED = {
+    "rows": (
+        "rows = open('rows', 'a', 1)",
+        "print(step % 2, file=rows)",
+        "np.loadtxt('rows', int)",
+    ),
+    "records": (NETCDF, "file['x'][step] = step % 2; file.sync()", "file['x'][:]"),
+}
+
+
+@both_loops
+@pytest.mark.parametrize("case", GUARDED)
+def test_what_it_skips_as_done_stays(drive: Drive, state: str, case: str) -> None:  # noqa: F811
+    before, write, answer = GUARDED[case]
+    script = LOOP.format(before=before, state=state, body=UNLESS_DONE % write, answer=answer)
+    drive("run", script, "die", code=9)
+    assert drive("run", script)[0] == "[0 1 0 1 0 1]"
+
+
+def test_a_record_of_several_lines_stays_whole(drive: Drive) -> None:  # noqa: F811
+    body = "with open('frames', 'a') as file: print('head', os.getpid(), sep='\\n', file=file)"
+    answer = "*{*open('frames').read().split()[::2]}"
+    script = LOOP.format(before="", state=None, body=body, answer=answer)
+    drive("run", script, "die", code=9)
+    assert drive("run", script)[0] == "head"
+
+
+def test_the_rerun_of_a_finished_job_writes_its_answer_again(drive: Drive, tmp_path: Path) -> None:  # noqa: F811
+    script = f"""
+    os.chdir({str(tmp_path)!r})
+    with stencil.Job(workers=1) as job:
+        u = job.grid((2,), (1,)).field("u", 7.0)
+        with open("answer", "w") as file:
+            print(u.fetch(), file=file)
+    if not os.path.exists(".stencil-killed"):
+        os.mkdir(".stencil-killed")
+        os.kill(os.getpid(), 9)
+    """
+    drive("submit", script)
+    assert (tmp_path / "answer").read_text() == "[7. 7.]\n"

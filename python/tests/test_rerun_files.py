@@ -88,7 +88,7 @@ def test_a_rerun_with_another_cluster_folder_finds_the_marks(drive, cluster, tmp
     begin()
     job.launch(lambda: None)
     job.wait()
-    found = int(open("count").read())
+    found = 0 if is_mended else int(open("count").read())
     open("count", "w").write(str(found + 1))
     if "die" in sys.argv:
         os._exit(9)
@@ -100,22 +100,20 @@ def test_a_rerun_with_another_cluster_folder_finds_the_marks(drive, cluster, tmp
         shutil.copy(file, tmp_path / "other")
     drive("python", script, "die", code=9)
     stores = [it.readlink() for it in Path(cluster.folder).glob("trails/*.stores/*")]
-    assert drive("python", script)[0] == "0"
+    assert "count`, which its earlier run" in refusal(drive, "python", script)
+    assert drive("python", script, "mended")[0] == "0"
     assert not all(map(Path.exists, stores))
 
 
 @both_ways
 @pytest.mark.parametrize("kind", ["NETCDF4", "NETCDF3_CLASSIC"])
-@pytest.mark.parametrize("is_linked", [False, True])
-def test_a_record_is_not_added_twice(drive, tmp_path, how, kind, is_linked):  # noqa: F811
+def test_a_record_is_not_added_twice(drive, how, kind):  # noqa: F811
     use = 'with netCDF4.Dataset("series.nc", "a") as it: '
     use += 'it["x"][step if is_mended else len(it["x"])] = step'
     script = STEPS % (SERIES % kind, use, '*netCDF4.Dataset("series.nc")["x"][:]')
     drive(how, script, "die", code=9)
-    if is_linked:
-        (tmp_path / "other name").hardlink_to(tmp_path / "series.nc")
-        assert "by their step's index" in refusal(drive, how, script)
-    assert drive(how, script, *["mended"] * is_linked)[0] == "0 1 2 3 4"
+    assert "by their step's index" in refusal(drive, how, script)
+    assert drive(how, script, "mended")[0] == "0 1 2 3 4"
 
 
 @both_ways
@@ -127,9 +125,8 @@ def test_nor_is_an_update_before_the_job_repeated(drive, tmp_path, how):  # noqa
             file.total = 0
     script = STEPS % (before, "pass", "total")
     drive(how, script, "die", code=9)
-    if how == "python":
-        assert "copying an original" in refusal(drive, how, script)
-    assert drive(how, script, *["mended"] * (how == "python"))[0] == "1"
+    assert "copying an original" in refusal(drive, how, script)
+    assert drive(how, script, "mended")[0] == "1"
 
 
 @both_ways

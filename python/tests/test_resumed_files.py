@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from support import Cluster
 from test_driver_files import drive  # noqa: F401
-from test_files_put_back import CASES, LOOP, STATE, both_loops, both_ways, counter  # noqa: F401
+from test_repeated_steps import LOOP, STATE, both_loops, both_ways
 from test_skipped_effects import Drive
 
 FORCED = """
@@ -20,29 +20,6 @@ for step in job.steps(5, {state}):
         job.launch(lambda u: u.fill(u[0] + np.loadtxt("rate").sum()), write(u))
 print(u.fetch()[0])
 """
-
-
-@both_ways
-@both_loops
-@pytest.mark.parametrize("case", ["new counter", "closed dataset", "closed rows"])
-def test_what_the_driver_wrote_beyond_the_export_is_not_written_twice(
-    drive: Drive,  # noqa: F811
-    cluster: Cluster,
-    tmp_path: Path,
-    how: str,
-    state: str,
-    case: str,
-) -> None:
-    before, body, answer = CASES[case]
-    body = f"job.wait()\n    {body}\n    if step == 3 and 'cut' in sys.argv: os._exit(9)"
-    script = LOOP.format(before="", state=state, body=body, answer=answer)
-    script = script.replace("    job.launch(lambda u: None, u)\n", "")
-    script = script.replace("u = begin()", f"u = begin()\n{before}")
-    drive(how, script, "cut", code=9)
-    cluster.run("export", tmp_path.name, tmp_path / "export")
-    cluster.run("cancel", tmp_path.name)
-    cluster.run("resume", tmp_path / "export")
-    assert drive(how, script)[0] == "0 1 2 3 4 5"
 
 
 @both_ways

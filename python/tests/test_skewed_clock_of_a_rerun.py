@@ -43,6 +43,4 @@ def test_its_clock_may_be_behind_that_of_its_files(own_cluster: Cluster, tmp_pat
     (tmp_path / "data/year").write_text("2000")
     assert run().returncode == 9
     (tmp_path / ".stencil-again").touch()
-    # It would otherwise be put back, and its time would not matter.
-    (tmp_path / "data/other name").hardlink_to(tmp_path / "data/year")
     assert "year`, which its earlier run" in run(LD_PRELOAD=str(tmp_path / "slow.so")).stderr

@@ -63,8 +63,8 @@ pub use handle::{FieldRef, KernelRef, Scope, SubsetRef, TopologyRef, Value, Vari
 #[cfg(fuzzing)]
 pub use job::fuzzing;
 pub use job::{
-    Bookmark, DriverState, EarlyUses, FileAccess, FileTools, FileWatch, History, Job, Rewind,
-    Spared, TrailUse, bring_back_later_files,
+    Bookmark, DriverState, EarlyUses, FileAccess, FileTools, FileWatch, History, Job, Spared,
+    TrailUse,
 };
 pub use launch::{Captured, Launch, Param};
 pub use monitor::{Monitor, Progress};

@@ -28,8 +28,8 @@ use stencil_model::{
 #[cfg(fuzzing)]
 pub use files::fuzzing;
 pub use files::{
-    AttemptCheck, FileRequest, KeptFiles, check_attempts_with, delete_copies,
-    for_drivers as copies, is_current, list_copies_in, mark_copies_as_of, store_of_marks,
+    AttemptCheck, FileRequest, KeptFiles, check_attempts_with, delete_copies, is_current,
+    list_copies_in, mark_copies_as_of, store_of_marks,
 };
 pub use native::{Bundle, DriverContext, NativeConfig, SetupCall, instruction_levels};
 pub use platform::Platform;

@@ -12,7 +12,7 @@ use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
 use stencil_client::protocol::client::{Refusal, ResultKind, Results};
 use stencil_client::{
-    self as client, EarlyUses, FileAccess, FileTools, FileWatch, Interrupt, Rewind, Spared, Tenure,
+    self as client, EarlyUses, FileAccess, FileTools, FileWatch, Interrupt, Spared, Tenure,
     TrailUse,
 };
 use stencil_model::files::Version;
@@ -38,9 +38,6 @@ pub const TOOLS: FileTools = FileTools {
     keep: stencil_kernels::KeptFiles::pieces_for,
     marks: stencil_kernels::store_of_marks,
     collect_garbage: || _ = Python::attach(|py| py.import("gc")?.call_method0("collect").map(drop)),
-    copy: stencil_kernels::copies::copy,
-    copied: stencil_kernels::copies::copied,
-    put_back: stencil_kernels::copies::put_back,
 };
 
 /// One for each process. A forked child makes its own.
@@ -120,8 +117,6 @@ struct Uses {
     /// The paths changed since they were last taken, each with whether it was only added to.
     recent: BTreeMap<String, bool>,
     early: EarlyUses,
-    rewind: OnceLock<Arc<Rewind>>,
-    put_back: BTreeSet<String>,
     /// The folders whose next listing is no use of the script's, such as that by an import.
     excused: BTreeSet<String>,
     /// The file that a library is about to make anew. NetCDF first reads the old one's format.
@@ -167,19 +162,6 @@ impl Uses {
             || results.get(path).is_some_and(is_as_left))
     }
 
-    fn rewind(&self) -> &Arc<Rewind> {
-        self.rewind.get_or_init(|| Arc::new(Rewind::new(TOOLS)))
-    }
-
-    /// Puts the file back for a rerun, or copies it for one. A replaced driver does neither.
-    fn rewind_for(&mut self, path: &str, how: TrailUse) {
-        let is_replaced = self.fences.iter().any(|it| it.is_up() && it.is_closed());
-        if !is_replaced && self.rewind().before_use(path, how) {
-            self.note_for_reruns(path, TrailUse::Excused);
-            self.put_back.insert(path.into());
-        }
-    }
-
     fn note_for_reruns(&mut self, path: &str, how: TrailUse) {
         self.early.note(path, how);
         self.watches().for_each(|it| it.note_for_reruns(path, how));
@@ -207,7 +189,6 @@ impl Uses {
     }
 
     fn note(&mut self, path: &str, access: FileAccess) {
-        self.rewind_for(path, TrailUse::Of(access));
         if access == FileAccess::Replace {
             self.fences.iter().for_each(|it| it.before_rewrite(path.as_ref()));
         }
@@ -374,10 +355,6 @@ impl Files {
         })
     }
 
-    pub fn rewind(&self) -> Arc<Rewind> {
-        self.shared.lock().rewind().clone()
-    }
-
     /// What the process has done since its last job ended, and the files that it has made.
     pub fn earlier_uses(&self) -> (EarlyUses, Vec<String>) {
         let uses = self.shared.lock();
@@ -398,11 +375,7 @@ impl Files {
         let shared = self.shared.clone();
         let start = || Observer::start(move |call: &Call| shared.on_call(call));
         let observer = crate::convert::deaf_to_interrupt(start)?;
-        let is_observed = observer.observe_process() && self.observer.set(observer).is_ok();
-        if is_observed {
-            self.rewind().note_observed();
-        }
-        Ok(is_observed)
+        Ok(observer.observe_process() && self.observer.set(observer).is_ok())
     }
 
     /// The variables with which a program is kept from destroying the results that are protected.
@@ -495,28 +468,9 @@ impl Files {
         Ok(blocking(|| unobserved(pass))?.err())
     }
 
-    /// Puts files back from now on, for the job with this incarnation, which the script is to open.
-    fn expect_job(&self, incarnation: u64) {
-        self.rewind().expect(incarnation);
-    }
-
     fn after_naming(&self, path: &str, is_made: bool, has_failed: bool) -> bool {
         let uses = self.shared.lock();
         uses.watches().filter(|it| it.after_naming(path, is_made, has_failed)).count() > 0
-    }
-
-    fn is_put_back(&self, path: PathBuf) -> bool {
-        self.shared.lock().put_back.contains(&*path.to_string_lossy())
-    }
-
-    fn take_copying_s(&self) -> f64 {
-        self.rewind().take_copying_time().as_secs_f64()
-    }
-
-    /// Returns the later versions of files that a job's dead drivers had set aside in `store`.
-    #[staticmethod]
-    fn bring_back(store: PathBuf) -> PyResult<()> {
-        Ok(unobserved(|| client::bring_back_later_files(&store, TOOLS))?)
     }
 
     /// Calls `action` with a descriptor that reads `path`. The process keeps its locks on that file.
@@ -570,7 +524,6 @@ impl Files {
     /// Call it as the process ends. It removes the gates of a driver that has not been replaced.
     fn remove_gates(&self) {
         let mut uses = self.shared.lock();
-        uses.rewind().close();
         uses.fences.retain(|it| it.may_be_closed());
         uses.lifted.clear();
     }
@@ -609,10 +562,6 @@ impl Files {
         let mut uses = self.shared.lock();
         if how == TrailUse::Creation {
             uses.creating = Some(path.into());
-        }
-        // To rename a file is no use of its contents that a copy could serve.
-        if how != TrailUse::Of(FileAccess::Read) {
-            uses.rewind_for(path, how);
         }
         uses.note_for_reruns(path, how);
         Ok(())

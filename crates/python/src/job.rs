@@ -738,9 +738,7 @@ impl Job {
         trail: Option<std::path::PathBuf>,
     ) -> PyResult<()> {
         let (early, made) = files.earlier_uses();
-        let rewind = files.rewind();
         let watch = self.call(|job| {
-            job.rewind_files(&rewind, trail.is_some())?;
             job.note_made(made);
             job.watch_files(files::TOOLS, &changed, unobserved_since_ms, &early, trail)
         })?;
@@ -759,19 +757,6 @@ impl Job {
 
     fn may_be_repeating(&self) -> PyResult<bool> {
         Ok(self.driver()?.job.may_be_repeating())
-    }
-
-    fn tell_if_catching_up(&self) -> PyResult<bool> {
-        self.call(client::Job::tell_if_catching_up)
-    }
-
-    fn note_skipped_lines(&self, path: &str, len: u64) -> PyResult<()> {
-        self.driver()?.job.note_skipped_lines(path, len);
-        Ok(())
-    }
-
-    fn drop_repeated_lines(&self) -> PyResult<Vec<(String, u64)>> {
-        Ok(self.driver()?.job.drop_repeated_lines())
     }
 
     fn note_restorable(&self, path: String) -> PyResult<()> {

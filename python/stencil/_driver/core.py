@@ -67,7 +67,7 @@ class JobCore(Described):
     @property
     def is_catching_up(self) -> bool:
         """Whether an earlier driver of this job got further than this one has yet."""
-        return self._native.tell_if_catching_up()
+        return self._native.is_catching_up()
 
     def wait(self) -> None:
         """Waits until the workers have done everything so far. Input files may then change.

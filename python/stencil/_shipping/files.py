@@ -116,17 +116,11 @@ def listen_to_script() -> None:
     listen()
 
 
-def _protect(cluster: str, name: str, is_repeated: bool) -> None:
-    _files.protect(cluster, name, is_repeated)
-    if "STENCIL_RESUMED" not in os.environ and (job := unended.with_copies(cluster, name)):
-        _files.expect_job(job)
-
-
 def _protect_unended_job() -> bool:
     global _protected
     if (found := unended.find()) and not os.environ.get("STENCIL_REFERENCE"):
         with suppress(Error):
-            _protect(*found, False)
+            _files.protect(*found, False)
             _protected = found[1]
     return _protected is not None
 
@@ -136,7 +130,7 @@ def observe() -> None:
     name, cluster = os.environ.get("STENCIL_JOB"), os.environ.get("STENCIL_CLUSTER")
     is_repeated = bool(os.environ.pop("STENCIL_FINISHED", None))
     if name and cluster and not os.environ.get("STENCIL_REFERENCE"):
-        _protect(cluster, name, is_repeated)
+        _files.protect(cluster, name, is_repeated)
     else:
         _protect_unended_job()
     # A submitted script learns only from its job whether that is resumed.
@@ -311,11 +305,6 @@ def drop_set_aside() -> None:
     _files.drop_set_aside()
 
 
-def take_copying_s() -> float:
-    """How long it has taken to copy files for reruns, since the last call."""
-    return _files.take_copying_s()
-
-
 def has_changed(path: str) -> bool:
     """Whether the process is known to have opened it for writing."""
     return path in dict(_files.changes())
@@ -342,7 +331,6 @@ def changes(are_unheard_lost: bool = False) -> dict[str, bool]:
             began, streams = process_began(), {os.fstat(it).st_ino for it in (1, 2)}
             found = ((it.path, it.stat()) for it in islice(entries, _LISTED_MAX) if it.is_file())
             unheard = [at for at, it in found if it.st_ctime >= began and it.st_ino not in streams]
-            unheard = [it for it in unheard if not _files.is_put_back(it)]
     return dict.fromkeys(unheard, are_unheard_lost) | dict(_files.changes())
 
 

@@ -78,13 +78,13 @@ class LoopFiles:
                 if is_wanted and size <= room and path not in kept_open:
                     contents, room = file_contents.read(path), room - size
             written[path.removeprefix(folder)] = contents, not is_result, self._is_reset(path)
-        logs, unbroken = {}, dict(self._job.drop_repeated_lines())
+        logs = {}
         for path in (it for it, is_log in self._is_log.items() if is_log):
             # The job itself compares the versions of a file that tasks read.
             is_own = self._is_drivers(path) and not self._job.is_read_by_tasks(path)
             if is_own and os.path.isfile(path):
-                length = unbroken.get(path, (status := os.stat(path)).st_size)
-                logs[path.removeprefix(folder)] = length, status.st_ino, status.st_ctime_ns
+                status = os.stat(path)
+                logs[path.removeprefix(folder)] = status.st_size, status.st_ino, status.st_ctime_ns
         is_full = len(self._written) >= _PATHS_MAX
         crowded = [at for at, count in self._counts.items() if is_full or count >= _NEIGHBOURS_MAX]
         return {"written": written, "logs": logs, "crowded": crowded, "behind": left_behind.saved()}
@@ -103,7 +103,6 @@ class LoopFiles:
                     continue
                 if (size := file_contents.size(path)) >= length:
                     self._is_log[path] = True
-                    self._job.note_skipped_lines(path, length)
                 elif path == first and self._is_same_file(path, inode):
                     self._job.refuse(
                         f"`{path}` has {size:,} bytes, but had {length:,} after the steps that "

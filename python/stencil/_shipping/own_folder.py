@@ -9,7 +9,6 @@ import stat
 import zlib
 from pathlib import Path
 
-from stencil import _native
 from stencil._shipping import file_contents, files, syncing
 from stencil._shipping.file_contents import Contents
 
@@ -21,8 +20,7 @@ class OwnFolder:
     """What the loop has changed there. Make it as the loop begins."""
 
     @files.unobserved()
-    def __init__(self, job: _native.Job) -> None:
-        self._job = job
+    def __init__(self) -> None:
         self._folder = os.environ.get("STENCIL_OWN_FOLDER")
         self._folder = self._folder and os.path.realpath(self._folder)
         self._first = self._stamps()
@@ -81,8 +79,7 @@ class OwnFolder:
         found = file_contents.read(path)
         if isinstance(found, bytes) and isinstance(contents, bytes):
             if found.startswith(contents):
-                # A log may have lines of later steps.
-                return self._job.note_skipped_lines(path, len(contents))
+                return  # A log may have lines of later steps.
             if not (self._folder or contents.startswith(found)):
                 file_contents.keep_copy(path)
             if path in file_contents.open_paths():

@@ -4,10 +4,12 @@ The client writes and compares the marks (`crates/client/src/job/files/trail.rs`
 """
 
 import atexit
+import hashlib
 import os
 import shutil
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 
 from stencil import _native
 from stencil._shipping import files, unended
@@ -19,7 +21,8 @@ class Trail:
     forget a job in time, and a new one would begin with the files that the old one changed."""
 
     def __init__(self, folder: str | os.PathLike[str], name: str) -> None:
-        self.folder, self._name = unended.trail_folder(folder, name), name
+        key = hashlib.sha256(os.fsencode(name)).hexdigest()
+        self.folder, self._name = Path(folder, "trails", key).absolute(), name
         self._unended = self.folder.with_suffix(".job")
         """Holds the incarnation of the last job, until a driver has seen that end."""
 
@@ -48,9 +51,7 @@ class Trail:
             with suppress(OSError):
                 self.folder.parent.mkdir(exist_ok=True)
                 self._unended.write_text(str(incarnation))
-        # A resume may want the copies of the job that it comes from.
-        author = (job.exported() or [None])[0]
-        self._erase_marks(but_of=(incarnation, author and author[0]))
+        self._erase_marks(but_of=incarnation)
         unended.note_opened(self.folder.parents[1], self._name)
 
     def _refusal(self) -> Refused:
@@ -78,12 +79,11 @@ class Trail:
         self.note_end()
 
     @files.unobserved()
-    def _erase_marks(self, but_of: tuple[object, ...] = ()) -> None:
-        """Deletes the marks of this name's jobs, and first returns what they had set aside."""
+    def _erase_marks(self, but_of: int | None = None) -> None:
+        """Deletes the marks of the jobs that have had this name."""
         for link in self.folder.with_suffix(".stores").glob("*"):
             with suppress(OSError):
-                _native.Files.bring_back(store := link.readlink())
-                if store.name in map(str, but_of):
+                if (store := link.readlink()).name == str(but_of):
                     continue
                 if store.parent.name.startswith(".stencil-marks-"):
                     shutil.rmtree(store, ignore_errors=True)

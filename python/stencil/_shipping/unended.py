@@ -9,7 +9,7 @@ import json
 import os
 import sys
 import time
-from contextlib import closing, suppress
+from contextlib import suppress
 from pathlib import Path
 
 from stencil import _native
@@ -36,22 +36,6 @@ def find() -> tuple[str, str] | None:
             _native.private_folder(_file.parent)
             cluster, name = json.loads(_file.read_text())
             return cluster, name
-    return None
-
-
-def trail_folder(cluster: str | os.PathLike[str], name: str) -> Path:
-    """Where a cluster's folder keeps what it knows of the job `name`."""
-    return Path(cluster, "trails", hashlib.sha256(os.fsencode(name)).hexdigest()).absolute()
-
-
-def with_copies(cluster: str, name: str) -> int | None:
-    """The job's incarnation, if a driver would continue it, and may have files to put back."""
-    trail = trail_folder(cluster, name)
-    with suppress(OSError, ValueError, Error):
-        incarnation = int(trail.with_suffix(".job").read_text())
-        if any(trail.with_suffix(".stores").glob("*/*.copies")):
-            with closing(_native.Cluster(cluster)) as connection:
-                return None if connection.has_ended(name) else incarnation
     return None
 
 

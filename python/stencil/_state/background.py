@@ -10,6 +10,7 @@ import threading
 import time
 import traceback
 from collections.abc import Iterator
+from contextlib import suppress
 from types import FrameType
 from typing import Any
 
@@ -89,21 +90,44 @@ class _Timers:
     def standing(self) -> set[threading.Timer]:
         began_s = time.monotonic()
         for timer in [it for it in self._due_s if it.finished.is_set()]:
-            if time.monotonic() < self._due_s.pop(timer) and _code(timer) not in self._cancelled:
-                self._cancelled.append(_code(timer))
+            if time.monotonic() < self._due_s.pop(timer) and _call(timer) not in self._cancelled:
+                self._cancelled.append(_call(timer))
         for it in threading.enumerate():
             if type(it) is threading.Timer:
                 self._due_s.setdefault(it, self._looked_s + it.interval)
         self._looked_s = began_s
-        return {it for it in self._due_s if _code(it) in self._cancelled or _arms_itself(it)}
+        return {it for it in self._due_s if _call(it) in self._cancelled or _arms_itself(it)}
 
 
 def _code(timer: threading.Timer) -> Any:
     return getattr(timer.function, "__code__", timer.function)
 
 
+def _given(timer: threading.Timer) -> list[Any]:
+    """What its function gets, which may tell one step's timer from another's."""
+    given = [
+        *timer.args,
+        *timer.kwargs.values(),
+        *(getattr(timer.function, "__defaults__", None) or ()),
+    ]
+    for cell in getattr(timer.function, "__closure__", None) or ():
+        with suppress(ValueError):
+            given += [] if cell.cell_contents is timer.function else [cell.cell_contents]
+    return given
+
+
+def _call(timer: threading.Timer) -> list[object]:
+    return [
+        _code(timer),
+        *(it if isinstance(it, int | float | str) else id(it) for it in _given(timer)),
+    ]
+
+
 def _arms_itself(timer: threading.Timer) -> bool:
-    """Whether its function makes a timer, or calls a function or a method that does."""
+    """Whether its function makes a timer, or calls a function or a method that does. One that
+    is given anything may only be trying a step's work again."""
+    if _given(timer):
+        return False
     names = getattr(_code(timer), "co_names", ())
     owner = type(getattr(timer.function, "__self__", None))
     known = getattr(timer.function, "__globals__", {}) | dict(vars(owner))

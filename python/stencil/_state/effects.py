@@ -19,12 +19,6 @@ _PATIENCE_SHARE = 0.05
 _PATIENCE_MAX_S = 30
 
 
-def complete_logs(job: _native.Job) -> None:
-    """Call it before the job finishes. Lines that a rerun has repeated may still be in buffers."""
-    if job.drop_repeated_lines():
-        Buffers().flush()
-
-
 class Effects:
     """Those of one loop. Make it once the set-up is over."""
 
@@ -34,7 +28,7 @@ class Effects:
         self._prepared, self._written, self._folder = (
             PreparedFiles(job),
             LoopFiles(job),
-            OwnFolder(job),
+            OwnFolder(),
         )
         self._recent, self._unsynced = files.Recent(), Unsynced()
         self._unsynced.add(files.changes())
@@ -53,7 +47,6 @@ class Effects:
         self._settled_s = time.monotonic()
         if obstacle := self._buffers.flush():
             return obstacle
-        self._job.drop_repeated_lines()
         kept_open = [it for it in self._buffers.open if it.number > 2]
         changes = {it.path: True for it in kept_open if it.appends} | self._recent.take()
         self._unsynced.add(changes)
@@ -68,7 +61,7 @@ class Effects:
         began_s, descriptors = time.monotonic(), {it.path: it.number for it in self._buffers.open}
         if not (obstacle := self._unsynced.sync(descriptors, self._recent.is_incomplete())):
             self._recent.has_gaps = False
-        self.waited_s += time.monotonic() - began_s + files.take_copying_s()
+        self.waited_s += time.monotonic() - began_s
         return obstacle
 
     def save(self) -> dict[str, Any]:

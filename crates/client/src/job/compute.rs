@@ -178,7 +178,6 @@ impl Job {
     pub(super) fn before_op(&mut self) -> Result<()> {
         self.backend()?;
         self.files.on_op();
-        self.settle_files();
         if self.block.is_full() {
             return self.cut("launch");
         }

@@ -36,9 +36,7 @@ use self::block::OpenBlock;
 use self::files::Files;
 #[cfg(fuzzing)]
 pub use self::files::fuzzing;
-pub use self::files::{
-    EarlyUses, FileAccess, FileTools, FileWatch, Rewind, Spared, TrailUse, bring_back_later_files,
-};
+pub use self::files::{EarlyUses, FileAccess, FileTools, FileWatch, Spared, TrailUse};
 use self::fingerprint::Fingerprinter;
 use self::import::Import;
 pub use self::scopes::{Bookmark, History};
@@ -220,7 +218,6 @@ impl Job {
         self.scratch.on_end_of_iteration();
         self.iteration = self.iteration.next();
         self.files.on_iteration(self.iteration);
-        self.after_iteration();
         self.state_uses()
     }
 

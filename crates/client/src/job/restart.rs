@@ -50,8 +50,8 @@ impl Job {
         };
         self.has_resumable_loop = true;
         self.files.on_iteration(self.iteration);
-        self.rewind_to_loop(self.iteration > iteration)?;
         if self.iteration > iteration {
+            self.files.on_skipped();
             self.block.begin_iteration();
             self.scratch.on_end_of_iteration();
         } else if saved.is_none() && !self.is_catching_up() {
@@ -75,7 +75,6 @@ impl Job {
         self.end_lasting_uses()?;
         self.issue_file_notes()?;
         self.make_room()?;
-        self.before_restart_point();
         self.backend()?.issue(statement)
     }
 

@@ -396,11 +396,6 @@ impl Session {
         self.stream.backlog()
     }
 
-    /// How many statements are both logged and committed.
-    pub(crate) fn settled(&self) -> StatementId {
-        StatementId(self.stream.accepted().0 - self.stream.backlog())
-    }
-
     /// What had happened when this driver first opened the job.
     pub fn past(&self) -> Arc<Past> {
         self.past.clone().unwrap_or_default()

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use stencil_durable::{seal, sync_if_stored, unseal};
 use stencil_model::Serial;
 use stencil_model::files::Version;
-use stencil_paths::{Gate, Reading, Versions};
+use stencil_paths::{Gate, Versions};
 use tempfile::NamedTempFile;
 
 use super::refusal::refusal;
@@ -40,13 +40,6 @@ pub enum Original {
     },
 }
 
-impl Original {
-    pub fn file(len: u64, status: &fs::Metadata) -> io::Result<Self> {
-        let (mode, inode, modified) = (status.mode(), status.ino(), status.modified()?);
-        Ok(Self::File { len, mode, inode, modified })
-    }
-}
-
 /// A copy ends with this and the hash of its contents, sealed, and then with their length in two
 /// bytes. A file's contents come first, so that a file system can share their blocks.
 #[derive(Serialize, Deserialize)]
@@ -60,7 +53,7 @@ pub struct Trailer {
 pub struct Copy {
     pub place: PathBuf,
     pub trailer: Trailer,
-    pub contents: Option<Version>,
+    contents: Option<Version>,
 }
 
 impl Copy {
@@ -74,8 +67,8 @@ impl Copy {
             Ok(it) if it.is_dir() => Original::Folder { mode: it.mode() },
             Ok(it) if it.is_symlink() => Original::Link(path.read_link()?.into()),
             Ok(it) => {
-                let len = io::copy(&mut Reading::open(path)?, draft.as_file_mut())?;
-                Original::file(len, &it)?
+                let len = io::copy(&mut File::open(path)?, draft.as_file_mut())?;
+                Original::File { len, mode: it.mode(), inode: it.ino(), modified: it.modified()? }
             }
         };
         Self::finish(draft, &Trailer { path: path.into(), serial, original }, place)

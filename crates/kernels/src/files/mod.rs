@@ -6,7 +6,6 @@
 
 mod copy;
 mod fence;
-pub mod for_drivers;
 #[cfg(any(test, fuzzing))]
 #[path = "tests/fuzzing.rs"]
 pub mod fuzzing;

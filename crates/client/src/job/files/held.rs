@@ -71,14 +71,6 @@ pub(super) fn open_paths(process: &str) -> impl Iterator<Item = String> {
     descriptors.filter_map(|it| Some(it.path().read_link().ok()?.to_string_lossy().into()))
 }
 
-/// The paths that this process has open for writing.
-pub(super) fn written_paths() -> BTreeSet<String> {
-    let can_write = |it: &fs::DirEntry| it.metadata().is_ok_and(|it| !it.permissions().readonly());
-    let descriptors = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
-    let links = descriptors.filter(can_write).filter_map(|it| it.path().read_link().ok());
-    links.map(|it| it.to_string_lossy().into()).collect()
-}
-
 /// This process and its descendants in its own group, which leaves out a cluster that it has started.
 fn with_programs() -> Vec<String> {
     let parent_and_group = |process: &str| {

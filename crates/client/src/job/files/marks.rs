@@ -156,7 +156,7 @@ impl Mark {
     }
 }
 
-pub(super) fn load_words<const N: usize>(file: &Path) -> Option<[u64; N]> {
+fn load_words<const N: usize>(file: &Path) -> Option<[u64; N]> {
     let bytes = fs::read(file).ok()?;
     // The marks of a cluster of format 3 are the bare words.
     let bytes = if bytes.len() == 8 * N { &bytes } else { unseal(&mut &bytes[..])? };
@@ -165,7 +165,7 @@ pub(super) fn load_words<const N: usize>(file: &Path) -> Option<[u64; N]> {
 }
 
 /// They are on disk before the change that they tell of can be.
-pub(super) fn save_words(words: &[u64], file: &Path) -> io::Result<()> {
+fn save_words(words: &[u64], file: &Path) -> io::Result<()> {
     let bytes = seal(&Vec::from_iter(words.iter().flat_map(|it| it.to_le_bytes())));
     // So few bytes are overwritten whole or not at all, and that takes only one sync.
     if let Some(mut file) = if_there(File::options().write(true).open(file))? {
@@ -177,7 +177,7 @@ pub(super) fn save_words(words: &[u64], file: &Path) -> io::Result<()> {
 }
 
 /// Makes a folder of marks and the user's store around it, durably.
-pub(super) fn make_folder(folder: &Path) -> io::Result<()> {
+fn make_folder(folder: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     sync_changes(folder.ancestors().take(2))
 }
@@ -231,11 +231,6 @@ impl Stores {
         self.exported.and_then(load).is_some_and(|(left, mark, found)| {
             [ABSENT, found.digest].contains(&left) && mark.is_ahead(found, now)
         })
-    }
-
-    /// The mark of the job from whose export this one was resumed, unless that has finished.
-    pub fn exported_mark(&self, path: &str) -> Option<Mark> {
-        Mark::load(&place_of_mark(self.find, self.exported?, path)?)
     }
 
     pub fn lasting_file_for(&self, path: &str) -> Option<PathBuf> {

@@ -16,17 +16,12 @@ mod known;
 mod marks;
 mod names;
 mod notes;
-mod repeats;
 mod reruns;
-mod rewind;
-mod shelf;
 mod spared;
 mod trail;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::fs::Metadata;
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -39,9 +34,6 @@ use stencil_protocol::export::LOAD_KERNEL;
 pub use self::access::FileAccess;
 use self::known::Known;
 use self::marks::Stores;
-use self::rewind::Following;
-pub use self::rewind::Rewind;
-pub use self::shelf::bring_back_later_files;
 pub use self::spared::Spared;
 pub use self::trail::{EarlyUses, TrailUse};
 pub use self::watch::FileWatch;
@@ -65,27 +57,11 @@ pub struct FileTools {
     pub marks: fn(&Path) -> Option<PathBuf>,
     /// Closes the files that the script can no longer reach.
     pub collect_garbage: fn(),
-    /// Copies what is at a path to a place, or else the status and contents that it had earlier.
-    pub copy: fn(&str, Earlier<'_>, &Path) -> io::Result<()>,
-    /// The path and the version of the copy at a place.
-    pub copied: fn(&Path) -> io::Result<(String, Version)>,
-    /// Puts such a copy back, as a new file if something may have the old one open for writing.
-    pub put_back: fn(&Path, bool) -> io::Result<()>,
 }
-
-type Earlier<'a> = Option<(&'a Metadata, &'a [u8])>;
 
 impl Default for FileTools {
     fn default() -> Self {
-        Self {
-            version: |_| None,
-            keep: |_, _| Vec::new(),
-            marks: |_| None,
-            collect_garbage: || (),
-            copy: |_, _, _| Err(io::ErrorKind::Unsupported.into()),
-            copied: |_| Err(io::ErrorKind::NotFound.into()),
-            put_back: |_, _| Err(io::ErrorKind::Unsupported.into()),
-        }
+        Self { version: |_| None, keep: |_, _| Vec::new(), marks: |_| None, collect_garbage: || () }
     }
 }
 
@@ -94,9 +70,6 @@ pub(super) struct Files {
     watch: Arc<FileWatch>,
     tools: FileTools,
     known: Known,
-    following: Option<Following>,
-    /// The restart points from which a rerun or a resume may begin: each with its moment.
-    points: VecDeque<(StatementId, u64)>,
     /// What the driver knew before it made the uses that are in `watch`.
     before_uses: Knowledge,
     /// What to state before the next block.
@@ -150,11 +123,6 @@ impl Files {
         self.has_launched || self.has_skipped && self.known.has_uses()
     }
 
-    fn on_shared(&self, path: &str, uses: TaskUses) {
-        let following = self.following.iter().filter(|_| uses.is_read || uses.changed.is_some());
-        following.for_each(|it| it.on_shared(path, uses.changed.is_some()));
-    }
-
     fn on_input(&self, path: &str, uses: TaskUses) {
         if uses.is_read && uses.changed.is_none() {
             self.watch.exported.on_read_by_task(path);
@@ -166,8 +134,11 @@ impl Files {
         self.watch.trail.on_iteration(iteration);
     }
 
-    pub(super) fn on_finished(&mut self) {
-        self.following.take().inspect(|it| it.settle(|| false));
+    pub(super) fn on_skipped(&mut self) {
+        self.has_skipped = true;
+    }
+
+    pub(super) fn on_finished(&self) {
         self.watch.trail.close();
     }
 }
@@ -353,9 +324,6 @@ impl Job {
         } else {
             self.follow_record(Cause::File)?;
         }
-        if access == FileAccess::Read {
-            self.drop_repeated_lines();
-        }
         self.check_as_left(path, access)?;
         if self.on_cluster.is_some() {
             self.state_uses()?;
@@ -458,10 +426,6 @@ impl Job {
     }
 
     pub(super) fn wait_for_tasks(&mut self, cause: Cause) -> Result<()> {
-        // The other name of a file that is about to be renamed may have been announced already.
-        if !matches!(cause, Cause::File) {
-            self.settle_files();
-        }
         self.state_uses()?;
         self.cut_if_free(cause)?;
         self.issue_file_notes()?;
@@ -502,7 +466,6 @@ impl Job {
                 if uses.is_written && uses.changed >= Some(end.max(self.files.known.until)) {
                     self.files.newly_written.insert(path.clone());
                 }
-                self.files.on_shared(path, *uses);
                 self.files.on_input(path, *uses);
                 let is_inherited = uses.left.is_some() && uses.changed < Some(end);
                 self.files

@@ -16,7 +16,6 @@ const LAST_WRITTEN_MAX: usize = 32;
 impl Files {
     fn on_use(&mut self, path: &str, access: FileAccess, is_repeated: bool) {
         let uses = self.known.path(path);
-        self.on_shared(path, uses);
         if access >= FileAccess::Replace && is_repeated && uses.changed.is_some() {
             self.rewritten.insert(path.into());
         }
@@ -145,7 +144,6 @@ impl Job {
 
     /// Call it before the job finishes, which is the last chance to refuse a repeated update.
     pub(in crate::job) fn check_repeated_updates(&mut self) -> Result<()> {
-        self.drop_repeated_lines();
         self.files.watch.trail.compare_repeated(true);
         self.check_trail()
     }

@@ -15,7 +15,6 @@ use stencil_model::{Iteration, folder_of};
 use super::access::FileAccess;
 use super::marks::{ABSENT, Found, Mark, Stores, hash, skew_ms};
 use super::names::Names;
-use super::repeats::Repeats;
 
 /// Beyond so many paths, those that the driver has only read or only written are forgotten.
 const PATHS_MAX: usize = 1 << 16;
@@ -33,13 +32,8 @@ pub enum TrailUse {
     Touch,
     /// A library makes the file anew, although it has named it as if to update it.
     Creation,
-    /// It is not to count as ahead, since it has been [put back](super::rewind), or a logger rotates it.
+    /// It is not to count as ahead, since a logger rotates it.
     Excused,
-}
-
-/// The moment at which an iteration begins.
-pub(super) fn moment_of(iteration: Iteration) -> u64 {
-    iteration.0 << OP_BITS
 }
 
 /// The uses that a process has made before its job opens, each with what it found.
@@ -162,7 +156,6 @@ struct OpenTrail {
     /// How many of those were left when some were last forgotten.
     kept: usize,
     repeated: BTreeMap<String, Repeated>,
-    logs: Repeats,
     names: Names,
     /// The paths that tasks have read.
     inputs: BTreeSet<String>,
@@ -187,7 +180,6 @@ impl Trail {
             used: BTreeMap::new(),
             kept: 0,
             repeated: BTreeMap::new(),
-            logs: Repeats::default(),
             names: Names::default(),
             inputs: BTreeSet::new(),
             conflict: None,
@@ -235,51 +227,12 @@ impl Trail {
     }
 
     pub fn on_iteration(&self, iteration: Iteration) {
-        self.moment.fetch_max(moment_of(iteration), Relaxed);
+        self.moment.fetch_max(iteration.0 << OP_BITS, Relaxed);
         self.compare_repeated(false);
     }
 
     pub fn moment(&self) -> u64 {
         self.moment.load(Relaxed)
-    }
-
-    /// Has the next use of `path` judged as the first.
-    pub fn forget(&self, path: &str) {
-        self.with_open(|open, _| open.used.remove(path));
-    }
-
-    /// Notes that this driver may add again what follows the first `len` bytes of a log.
-    pub fn expect_repeats(&self, path: &str, len: u64) {
-        self.with_open(|open, _| {
-            open.logs.begin(path, len, Found::at(path, true).len, &open.stores);
-            if Found::at(path, true).len == len {
-                open.on_unbroken(path);
-            }
-        });
-    }
-
-    /// The lines that follow the set-up's are those of the steps that are skipped.
-    pub fn on_skipped(&self) {
-        self.with_open(|open, _| open.logs.forget(|_| true));
-    }
-
-    pub fn keep_repeated_lines(&self) {
-        self.with_open(|open, _| open.logs.end());
-    }
-
-    pub fn are_repeats_due(&self) -> bool {
-        self.with_open(|open, _| open.logs.is_due()).unwrap_or(false)
-    }
-
-    /// Leaves alone each log that `is_shared` with tasks.
-    pub fn drop_repeats(&self, is_shared: impl Fn(&str) -> bool) -> Vec<(String, u64)> {
-        let compare = |open: &mut OpenTrail, _| {
-            for path in open.logs.compare(is_shared) {
-                open.on_unbroken(&path);
-            }
-            open.logs.unbroken_lens()
-        };
-        self.with_open(compare).unwrap_or_default()
     }
 
     pub fn is_in_first_iteration(&self) -> bool {
@@ -413,19 +366,6 @@ impl OpenTrail {
                 _ = used.file.as_ref().map(fs::remove_file);
             }
         }
-        if how == TrailUse::Of(FileAccess::Add) && used.count == 0 && used.mark.is_none() {
-            used.mark = self.stores.exported_mark(path).filter(|it| it.is_log);
-            used.is_excused |= used.mark.is_some();
-        }
-        if how == TrailUse::Of(FileAccess::Add)
-            && let Some(mark) = used.mark.filter(|it| used.count == 0 && now <= it.first_until)
-        {
-            let len = if mark.first == ABSENT { 0 } else { mark.first };
-            self.logs.begin(path, len, found(true).len, &self.stores);
-        } else if matches!(how, TrailUse::Of(it) if it >= FileAccess::Update && it != FileAccess::Add)
-        {
-            self.logs.forget(|it| it == path);
-        }
         match self.judge(path, &mut used, how, found, now) {
             Ok(Some(access)) => self.follow(path, &mut used, access, found, now),
             Ok(None) => {}
@@ -437,16 +377,6 @@ impl OpenTrail {
         if self.used.len() > self.kept + PATHS_MAX {
             self.used.retain(|_, it| it.mark.is_some());
             self.kept = self.used.len();
-        }
-        self.used.insert(path.into(), used);
-    }
-
-    /// Notes that a log has no lines of later steps, and none twice.
-    fn on_unbroken(&mut self, path: &str) {
-        let Some(mut used) = self.used.remove(path) else { return };
-        used.is_ahead = false;
-        if let Some(mark) = used.mark {
-            self.save(path, &mut used, Mark { is_doubled: false, ..mark });
         }
         self.used.insert(path.into(), used);
     }
