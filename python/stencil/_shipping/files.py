@@ -9,6 +9,7 @@ import ast
 import atexit
 import os
 import re
+import subprocess
 import sys
 import threading
 import time
@@ -26,10 +27,13 @@ from stencil import _native
 from stencil._capture.origin import PACKAGE_FOLDER, is_listed, is_users_file
 from stencil._libraries.linking import dependencies
 from stencil._shipping import file_contents, file_events, left_behind, unended
+from stencil._shipping.guard import Guard
 from stencil.errors import Error, Refused
 
 _PROGRAMS = {"subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"}
+_NAMINGS = {file_events.MADE, file_events.REMOVED, "shutil.rmtree"}
 _HEARD = file_events.EVENTS | _PROGRAMS | {"import", "os.utime", "ctypes.dlopen", "ctypes.dlsym"}
+_HEARD |= _NAMINGS
 _OWN_CODE = PACKAGE_FOLDER, "<frozen importlib", "<frozen zipimport"
 _LISTED_MAX = 1000
 """How many of the working directory's files are looked at."""
@@ -53,8 +57,8 @@ _outputs: dict[_native.Job, tuple[tuple[Path, Callable[[str], bool] | None], ...
 _has_unheard_code = _has_started_program = False
 _protected: str | None = None
 """The job that this command's last run left unended, until the script opens one."""
-_guard: dict[str, str] = {}
-"""The variables that keep programs from its results meanwhile."""
+_guards: list[Guard] = []
+"""What keeps other code than Python's from its results meanwhile, if anything."""
 _children_before: set[str] | None = None
 """The process's children before it started a program unobserved, until the next launch."""
 _programs: list[Any] = []
@@ -108,24 +112,15 @@ def listen_to_script() -> None:
     """Call it as a script begins that lacks the preloaded library."""
     if _protect_unended_job():
         with suppress(OSError):
-            _guard.update(_files.guard_programs())
-        for variable in _guard.items():
-            # Programs inherit it, but the script's own view of its variables stays as it is.
-            os.putenv(*variable)
+            _guards.append(Guard(_files))
     listen()
-
-
-def _protect(cluster: str, name: str, is_repeated: bool) -> None:
-    _files.protect(cluster, name, is_repeated)
-    if "STENCIL_RESUMED" not in os.environ and (job := unended.with_copies(cluster, name)):
-        _files.expect_job(job)
 
 
 def _protect_unended_job() -> bool:
     global _protected
     if (found := unended.find()) and not os.environ.get("STENCIL_REFERENCE"):
         with suppress(Error):
-            _protect(*found, False)
+            _files.protect(*found, False)
             _protected = found[1]
     return _protected is not None
 
@@ -135,7 +130,7 @@ def observe() -> None:
     name, cluster = os.environ.get("STENCIL_JOB"), os.environ.get("STENCIL_CLUSTER")
     is_repeated = bool(os.environ.pop("STENCIL_FINISHED", None))
     if name and cluster and not os.environ.get("STENCIL_REFERENCE"):
-        _protect(cluster, name, is_repeated)
+        _files.protect(cluster, name, is_repeated)
     else:
         _protect_unended_job()
     # A submitted script learns only from its job whether that is resumed.
@@ -148,11 +143,8 @@ def follow(job: _native.Job, name: str, trail: Path | None) -> None:
     """Call it as soon as a job has been opened, with its trail's folder if it can be rerun."""
     global _protected
     listen()
-    while _guard:
-        variable = _guard.popitem()[0]
-        os.putenv(variable, os.environ[variable]) if variable in os.environ else os.unsetenv(
-            variable
-        )
+    while _guards:
+        _guards.pop().lift()
     if not _jobs:
         left_behind.clear()
     if name == os.environ.get("STENCIL_JOB") and not job.exported_place():
@@ -241,7 +233,14 @@ def explain(error: BaseException) -> None:
 
 
 def is_refusal(job: _native.Job, error: BaseException) -> bool:
-    """Whether `error` may follow from a denied call of a rerun, and so is no fault of its job."""
+    """Whether `error` may follow from the script's being run again, and is no fault of its job."""
+    kinds = FileExistsError, FileNotFoundError, subprocess.CalledProcessError
+    if isinstance(error, kinds) and job.may_be_repeating():
+        error.add_note(
+            "The script is being run again, and its earlier run may have made or removed a file "
+            "here already. The job is kept: let this step be repeated, and run the script again"
+        )
+        return True
     was_denied = bool(_denials or _files.last_denial())
     return isinstance(error, left_behind.Lacking) or (was_denied and job.is_catching_up())
 
@@ -306,11 +305,6 @@ def drop_set_aside() -> None:
     _files.drop_set_aside()
 
 
-def take_copying_s() -> float:
-    """How long it has taken to copy files for reruns, since the last call."""
-    return _files.take_copying_s()
-
-
 def has_changed(path: str) -> bool:
     """Whether the process is known to have opened it for writing."""
     return path in dict(_files.changes())
@@ -337,7 +331,6 @@ def changes(are_unheard_lost: bool = False) -> dict[str, bool]:
             began, streams = process_began(), {os.fstat(it).st_ino for it in (1, 2)}
             found = ((it.path, it.stat()) for it in islice(entries, _LISTED_MAX) if it.is_file())
             unheard = [at for at, it in found if it.st_ctime >= began and it.st_ino not in streams]
-            unheard = [it for it in unheard if not _files.is_put_back(it)]
     return dict.fromkeys(unheard, are_unheard_lost) | dict(_files.changes())
 
 
@@ -385,6 +378,9 @@ def _hear(event: str, details: tuple[Any, ...]) -> None:
             _on_import(*details[:2])
         elif event.startswith("ctypes."):
             _on_foreign_library(getattr(details[0], "_name", details[0]), caller)
+            for guard in _guards if _has_unheard_code and event == "ctypes.dlsym" else ():
+                guard.cover_compiled_code()
+                guard.before_lookup(*details)
             if _files.is_observed and "libc.so" in str(getattr(details[0], "_name", "")):
                 # The C library's own handle would lead past the preloaded one.
                 details[0]._handle = sys.modules["ctypes"].CDLL(None)._handle
@@ -392,6 +388,8 @@ def _hear(event: str, details: tuple[Any, ...]) -> None:
             is_named = _jobs and isinstance(details[0], str | os.PathLike) and _is_scripts(caller)
             if is_named and (path := _files.resolve(os.fsdecode(details[0]), True)):
                 _files.note_for_reruns(path, "touch")
+        elif event in _NAMINGS:
+            _on_naming(event, details, caller)
         elif event not in _PROGRAMS:
             for path, access in file_events.uses(event, details):
                 _on_use(path, access, event, caller)
@@ -411,6 +409,19 @@ def _hear(event: str, details: tuple[Any, ...]) -> None:
                 _children_before = _children()
             for job in _driven_here():
                 job.before_program(_files.is_observed or _is_own_command(event, details))
+
+
+def _on_naming(event: str, details: tuple[Any, ...], by: FrameType | None) -> None:
+    """Lets a call succeed whose work the earlier run did at this moment."""
+    if not (_jobs and _is_scripts(by) and (path := _files.resolve(os.fsdecode(details[0]), False))):
+        return
+    if event != "shutil.rmtree":
+        if _files.after_naming(path, event == file_events.MADE, bool(details[1])):
+            details[1].clear()
+    elif details[1] is None and not os.path.lexists(path):
+        with suppress(OSError):
+            if _files.after_naming(path, False, True):
+                os.mkdir(path)
 
 
 def _note_bare_descriptor(path: str | None) -> None:
@@ -542,4 +553,6 @@ def _on_compiled_code(source: object) -> None:
 def _note_unheard_code() -> None:
     global _has_unheard_code
     _has_unheard_code = True
+    for guard in _guards:
+        guard.cover_compiled_code()
     _files.note_unheard_code()
