@@ -32,7 +32,7 @@ broken promise, in the simulator and on real processes, unless the test itself l
 ## What is left
 
 - A member that does not answer is not counted as idle, since a large grant may be ahead of the probe. A worker
-  that is deadlocked inside is therefore found only if its links time out.
+  that is deadlocked inside is [restarted after a minute](bugs/deadlocked-worker.md).
 - A kernel that never returns is no hang. The same probes [find it](stragglers.md#stuck-tasks).
 - A link that is wedged for good, yet answers heartbeats, makes the job roll back at ever longer intervals. Its machine is not left out.
 - A failover starts the 70 s afresh.

@@ -202,3 +202,14 @@ fn a_machine_that_was_left_out_for_anothers_stalling_links_changes_places_with_i
         assert!(cluster.0.rollbacks("job").is_empty());
     }
 }
+
+#[test]
+fn a_worker_that_keeps_its_connection_and_answers_no_probe_is_restarted() {
+    let (mut world, mut driver) = running(1, |_| ());
+    world.stall_worker(0);
+    driver.iterate(&mut world, 1);
+    world.run(55_000);
+    assert_eq!(world.kills, []);
+    world.run(20_000);
+    assert_eq!(world.kills.first().copied(), world.machines[0].conn);
+}

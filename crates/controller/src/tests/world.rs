@@ -20,6 +20,8 @@ pub struct World {
     pub now_ms: u64,
     /// How far the wall clock is behind.
     pub clock_lag_ms: u64,
+    /// The nodes that have been told to kill their workers. They do not obey.
+    pub kills: Vec<ConnId>,
     /// Proposals that wait while the log is stalled.
     pub unapplied: VecDeque<Command>,
     pub log_stalled: bool,
@@ -46,6 +48,7 @@ impl World {
             term: Term(0),
             now_ms: 0,
             clock_lag_ms: 0,
+            kills: Vec::new(),
             unapplied: VecDeque::new(),
             log_stalled: false,
             has_quorum: true,
@@ -258,6 +261,7 @@ impl World {
                     false => machine.worker.unread.push_back(message),
                 }
             }
+            Action::Send(conn, Outgoing::Node(ToNode::KillWorker { .. })) => self.kills.push(conn),
             Action::Send(conn, Outgoing::Node(ToNode::ReplicaConfirmation(id))) => {
                 let found = self.machines.iter().position(|m| m.conn == Some(conn));
                 let Some(index) = found else { return };

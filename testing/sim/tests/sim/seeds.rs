@@ -179,3 +179,12 @@ fn the_seeds_that_once_stalled_keep_every_promise() {
         check_seeds(seed..seed + 1, &[]);
     }
 }
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn three_slow_seeds_come_to_rest() {
+    for seed in [184_005_423, 184_008_334, 187_809_420] {
+        let problems = run(Setup::new(seed)).problems;
+        assert!(problems.is_empty(), "seed {seed}: {problems:?}");
+    }
+}

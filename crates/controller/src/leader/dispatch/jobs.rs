@@ -263,7 +263,8 @@ impl Leader {
         let unsaved_ms = led.cap.unsaved_ms();
         let JobCoordinator { recovery, slow_eviction, ranks, notices, driver, .. } = led;
         let (inventory, fetch) = (&self.inventory, driver.fetching().and_then(|it| it.awaited()));
-        recovery.probe_if_stalled(job, ranks, fetch, inventory, now, out);
+        let kills = recovery.probe_if_stalled(job, ranks, fetch, inventory, now, out);
+        self.registry.tell_nodes(out, kills);
         if !recovery.has_long_task() {
             notices.set(Topic::FirstLaunch, None);
         }

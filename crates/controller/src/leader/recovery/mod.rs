@@ -188,6 +188,7 @@ impl Recovery {
     }
 
     /// Probes the ranks of a job that is not advancing. `fetch` is the position of a fetch that they owe.
+    /// Returns orders to restart the workers that keep their connections, but answer no probe.
     pub fn probe_if_stalled(
         &mut self,
         job: &Job,
@@ -196,27 +197,37 @@ impl Recovery {
         inventory: &Inventory,
         now: Clock,
         out: &mut Output,
-    ) {
+    ) -> Vec<(MachineName, ToNode)> {
         let round_ms = Tolerances::new(now.timeouts).probe_every_ms;
         // While the leader knows of a reason for delay, there is nothing to find out.
         let awaited = if ranks.is_sound() { [ranks.watermark(), fetch] } else { [None; 2] };
         if self.watchdog.note_awaited(awaited, now.ms + round_ms) {
             self.is_thwarted = false;
-            return self.overruns.on_progress();
+            self.overruns.on_progress();
+            return Vec::new();
         } else if !self.watchdog.end_round(job.allocation.iter().len(), now.ms, round_ms) {
-            return;
+            return Vec::new();
         }
         let hang = self.watchdog.hang(job, round_ms);
-        if hang.is_some() {
+        let is_mute = |(rank, _): &(RankId, _)| self.watchdog.is_mute(*rank, self.futile_attempts);
+        let mut mute = Vec::from_iter(job.allocation.iter().filter(is_mute));
+        if hang.is_some() || !mute.is_empty() {
             self.is_thwarted = !inventory.can_restore(&job.checkpoints.manifest);
         }
         if let Some((iteration, reason)) = hang.filter(|_| !self.is_thwarted) {
             out.propose_for_attempt(job, AttemptOp::Hung(iteration, reason));
-            return ranks.raise(format!("the job hung in iteration {iteration}"));
+            ranks.raise(format!("the job hung in iteration {iteration}"));
+            return Vec::new();
         }
         for (rank, _) in job.allocation.iter() {
             ranks.tell(rank, ToWorker::Probe(job.assignment(rank)), out);
         }
+        mute.retain(|_| !self.is_thwarted);
+        let kill = |WorkerInfo { name, incarnation, .. }| {
+            let reason = "restarted, since it had stopped answering the leader".into();
+            (name.machine, ToNode::KillWorker { incarnation, reason })
+        };
+        mute.into_iter().map(|(_, rank)| kill(rank.info.clone())).collect()
     }
 
     /// Whether the job should say which machines it needs, although its workers are left to run.

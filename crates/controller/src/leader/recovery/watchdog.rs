@@ -28,6 +28,9 @@ pub struct Watchdog {
     replies: BTreeMap<RankId, ProbeReply>,
     earlier: BTreeMap<RankId, ProbeReply>,
     still_rounds: u64,
+    /// How many rounds have begun, and the latest in which each rank replied.
+    rounds: u64,
+    replied_in: BTreeMap<RankId, u64>,
     /// Whether the latest round that every rank answered found one of them busy.
     is_any_busy: Option<bool>,
 }
@@ -35,6 +38,7 @@ pub struct Watchdog {
 impl Watchdog {
     pub fn on_reply(&mut self, rank: RankId, reply: ProbeReply, ranks: usize) {
         self.replies.insert(rank, reply);
+        self.replied_in.insert(rank, self.rounds);
         if self.replies.len() == ranks {
             self.is_any_busy = Some(self.replies.values().any(|reply| reply.is_busy));
         }
@@ -63,8 +67,16 @@ impl Watchdog {
             && self.replies == self.earlier
             && self.replies.values().all(|reply| !reply.is_busy);
         self.still_rounds = if is_still { self.still_rounds + 1 } else { 0 };
+        self.rounds += 1;
         (self.earlier, self.next_round_ms) = (std::mem::take(&mut self.replies), now_ms + round_ms);
         true
+    }
+
+    /// Whether this rank has ignored as many rounds as make a hang. It gets twice as many after each
+    /// attempt that has committed nothing, in case it is only slow to read its grant.
+    pub fn is_mute(&self, rank: RankId, futile_attempts: u32) -> bool {
+        let ignored = self.rounds - self.replied_in.get(&rank).copied().unwrap_or(0);
+        ignored > STILL_ROUNDS_FIRST << futile_attempts.min(32)
     }
 
     /// If the job has hung: in which iteration, and what to tell the user.
