@@ -9,12 +9,14 @@ pub mod checksum;
 pub mod debug;
 mod files;
 pub mod float_modes;
+mod mesh_parts;
 mod native;
 mod platform;
 pub mod python;
 mod signature;
 mod time_zone;
 mod view;
+pub mod written_pages;
 
 use std::sync::Arc;
 
@@ -26,8 +28,8 @@ use stencil_model::{
 #[cfg(fuzzing)]
 pub use files::fuzzing;
 pub use files::{
-    AttemptCheck, FileRequest, KeptFiles, check_attempts_with, delete_copies, is_current,
-    list_copies_in, store_of_marks,
+    AttemptCheck, FileRequest, KeptFiles, check_attempts_with, delete_copies,
+    for_drivers as copies, is_current, list_copies_in, mark_copies_as_of, store_of_marks,
 };
 pub use native::{Bundle, DriverContext, NativeConfig, SetupCall, instruction_levels};
 pub use platform::Platform;
@@ -135,7 +137,13 @@ impl KernelLoader for Loader {
         match (&spec.source, self.role) {
             (KernelSource::Builtin, _) | (_, Role::Serial) => load(),
             (KernelSource::Python(_), role) if !role.observes_python() => load(),
-            _ => Ok(Arc::new(files::Observed::load(self.files.clone(), schema, load)?)),
+            (_, role) => {
+                let kernel = Arc::new(files::Observed::load(self.files.clone(), schema, load)?);
+                Ok(match role {
+                    Role::Isolated => kernel,
+                    _ => Arc::new(mesh_parts::Tested::new(kernel)),
+                })
+            }
         }
     }
 
@@ -154,7 +162,7 @@ impl KernelLoader for Loader {
 
     fn begin_attempt(&self, attempt: u32, undoing: &Undoing, umask: Option<&Umask>) {
         // A worker has one job at a time, whose hosts and programs inherit this.
-        rustix::process::umask(stencil_paths::umask::on_behalf_of(umask).into());
+        stencil_paths::umask::adopt(umask);
         self.files.begin_attempt(attempt, undoing);
     }
 

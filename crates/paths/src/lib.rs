@@ -7,6 +7,7 @@
 //! Start a process with [`preload`]. It notes nothing until it calls [`Observer::observe_process`]
 //! or [`Observer::observe_thread`]. The programs that it then starts report to the same observer.
 
+pub mod access_lists;
 mod exemptions;
 #[cfg(any(test, fuzzing))]
 #[path = "tests/fuzzing.rs"]
@@ -14,6 +15,7 @@ pub mod fuzzing;
 mod gate;
 mod library;
 mod observer;
+mod reading;
 mod shadow;
 pub mod stores;
 pub mod umask;
@@ -26,6 +28,7 @@ pub use library::{
     attach, newest_log, preload, report_open_files, report_to, send, set_paused, stop_reporting,
 };
 pub use observer::{Handler, Observer};
+pub use reading::Reading;
 pub use shadow::private_place;
 pub use versions::{HASHED_BYTES_MAX, Versions};
 pub use wire::{Access, Answer, Call, Notice};

@@ -13,6 +13,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt};
+use stencil_net::Access;
 
 use crate::error::Fault;
 use crate::member::Member;
@@ -28,17 +29,17 @@ const NOTE: &str = "recover";
 /// Beside the note, if the recovery may lose commits.
 const LOSS_ACCEPTED: &str = "recover-accepts-loss";
 
-/// Marks the log in `dir` as the one from which the cluster with this id starts again, and returns
+/// Marks the log in `dir` as the one from which the cluster of `access` starts again, and returns
 /// its controller's address. Commits that only other logs had are lost, if it `accepts_loss`.
 /// `command` is applied after everything in the log, so that the owner can allow for them.
 pub async fn recover(
     dir: &Path,
-    cluster: &str,
+    access: &Access,
     command: &[u8],
     accepts_loss: bool,
 ) -> Result<Address, OpenError> {
     let address = store::folder::address(dir)?;
-    let (log, _) = store::open(dir, cluster, &address, false)?;
+    let (log, _) = store::open(dir, access, &address, false)?;
     let outcome = match log.last_log_id() {
         None => Err(OpenError::NoLog(dir.into())),
         Some(_) => write_note(dir, command, accepts_loss)

@@ -99,7 +99,7 @@ pub async fn recover(
     let (time_ms, incarnation) = (now(Instant::now()).wall_ms, Incarnation(rand::random()));
     let command = Command { time_ms, incarnation, op: Op::Recovered };
     let (log, command) = (dir.join(LOG_FOLDER), stencil_formats::encode(&command));
-    Ok(stencil_consensus::recover(&log, access.cluster_id(), &command, accepts_loss).await?)
+    Ok(stencil_consensus::recover(&log, access, &command, accepts_loss).await?)
 }
 
 /// The same as [`serve`], on a listener that is bound already.
@@ -121,6 +121,7 @@ pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), Serv
     let process = Process {
         machine: machine.clone(),
         pid: std::process::id(),
+        account: dir.metadata().ok().as_ref().map(std::os::unix::fs::MetadataExt::uid),
         data_dir: dir.display().to_string(),
         address: advertise.clone(),
         domain,

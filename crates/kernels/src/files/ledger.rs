@@ -391,6 +391,14 @@ impl Ledger {
         self.entries.values().any(|it| it.effect >= Effect::Appended)
     }
 
+    pub fn unchanged_paths(&self) -> Vec<PathBuf> {
+        self.entries
+            .iter()
+            .filter(|it| it.1.effect == Effect::None)
+            .map(|it| it.0.clone())
+            .collect()
+    }
+
     pub fn has_used(&self, path: &Path) -> bool {
         self.entries.contains_key(path)
     }
@@ -418,6 +426,9 @@ impl Ledger {
                 continue;
             }
             let has_other_name = is_new || entry.effect == Effect::Replaced;
+            if has_other_name || entry.effect >= Effect::Appended {
+                stencil_paths::umask::hand_over(path, stencil_paths::umask::adopted().as_ref());
+            }
             if has_other_name || entry.effect >= Effect::Appended || entry.is_adjusted {
                 changed.extend(path.ancestors().take(1 + usize::from(has_other_name)));
             }
