@@ -25,7 +25,7 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
         number_in_script: None,
         name_in_script: None,
         is_named_as_first: false,
-        is_opened_in_loop: false,
+        is_cap_default: false,
         has_epilogue: false,
         ghost_zones: None,
     }

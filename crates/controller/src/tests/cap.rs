@@ -130,6 +130,24 @@ fn a_job_keeps_its_cap_while_a_disk_is_full_or_hung_and_goes_on_once_that_is_men
 }
 
 #[test]
+fn a_cap_that_nobody_asked_for_lapses_while_nothing_can_be_saved() {
+    for (is_full, fails_over) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (mut world, mut driver) = running(3, |spec| {
+            (spec.work_lost_max_ms, spec.is_cap_default) = (Some(CAP_MS), true);
+        });
+        run_a_block_a_tick(&mut world);
+        driver.iterate(&mut world, 20 * CAP_ITERATIONS);
+        (world.machines[1].is_full, world.machines[1].is_hung) = (is_full, !is_full);
+        world.machines[1].unsynced = (!is_full).then(Vec::new);
+        if fails_over {
+            world.fail_over();
+        }
+        assert!(most_unsaved(&mut world, 50_000) > CAP_ITERATIONS, "{is_full}, {fails_over}");
+        assert!(!is_held(&mut world));
+    }
+}
+
+#[test]
 fn asking_for_a_longer_interval_gives_up_the_cap() {
     let (mut world, _driver) = stalled(Some(CAP_MS));
     assert!(most_unsaved(&mut world, 3 * CAP_MS) > CAP_ITERATIONS);

@@ -79,8 +79,9 @@ pub struct JobSpec {
     pub name_in_script: Option<String>,
     /// Whether it has its name only because it is its script's first job.
     pub is_named_as_first: bool,
-    /// Nothing reads this. It is kept because stored logs hold it.
-    pub is_opened_in_loop: bool,
+    /// Whether its cap on lost work is only a command's default, and so lapses while nothing can be saved.
+    /// Earlier logs hold an unused flag here. Either value suits them, since all their caps lapsed.
+    pub is_cap_default: bool,
     /// Whether its driver may have work left when the job has finished. A submitted one then records
     /// even its last fetch, and is run again from the record if it is killed before it exits.
     pub has_epilogue: bool,

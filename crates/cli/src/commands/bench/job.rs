@@ -23,8 +23,9 @@ pub(crate) struct JobArgs {
     #[arg(long, value_name = "SECONDS", value_parser = amount)]
     checkpoint_every: Option<f64>,
     /// The most work that a failure may undo, whatever that costs. `none` leaves it to Stencil
-    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = limit)]
-    work_lost_max: Limit,
+    /// [default: 60, while checkpoints can be saved]
+    #[arg(long, value_name = "SECONDS", value_parser = limit)]
+    work_lost_max: Option<Limit>,
     /// Send every block to the workers whole, instead of replaying templates
     #[arg(long)]
     no_templates: bool,
@@ -79,7 +80,11 @@ impl JobArgs {
             workers: self.use_workers,
             spares: self.spares,
             checkpoint_every_ms: self.checkpoint_every.map(|seconds| (seconds * 1e3).ceil() as u64),
-            work_lost_max_ms: self.work_lost_max.0.map(|seconds| (seconds * 1e3).ceil() as u64),
+            is_cap_default: self.work_lost_max.is_none(),
+            work_lost_max_ms: self
+                .work_lost_max
+                .map_or(Some(60.0), |it| it.0)
+                .map(|seconds| (seconds * 1e3).ceil() as u64),
             templates: !self.no_templates,
             balance: !self.no_balance,
             placement: self.placement,

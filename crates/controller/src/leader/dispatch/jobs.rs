@@ -105,7 +105,7 @@ impl Leader {
             led.cap.count_progress(job, led.ranks.watermark().is_some(), now);
             led.committer.count_logged(now, out);
             led.committer.note_unsaved(led.cap.unsaved_to_log());
-            let applies = led.checkpoints.does_cap_apply(job);
+            let applies = led.checkpoints.does_cap_apply(state, job);
             // An acknowledgement in flight may bring back a cap that was let go. A commit that was
             // proposed now would be applied under that cap, so it must wait to be judged by it.
             let is_cap_returning =

@@ -198,8 +198,10 @@ impl Job {
                 number_in_script: spec.number_in_script,
                 name_in_script: spec.name_in_script,
                 is_named_as_first: spec.is_named_as_first,
-                is_opened_in_loop: spec.is_opened_in_loop,
                 has_epilogue: spec.has_epilogue,
+                is_cap_default: asked
+                    .work_lost_max_ms
+                    .map_or(spec.is_cap_default, |_| asked.is_cap_default),
             };
         } else if spec.debug_folder.is_some() && spec.debug_folder != self.spec.debug_folder {
             self.spec.debug_folder = spec.debug_folder;
