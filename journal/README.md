@@ -204,3 +204,8 @@ These replace much of what the entries above say about capture, machines and fil
 - [controller-structure.md](controller-structure.md): components in place of one shared context, a job in parts, and the mechanisms that we weighed deleting and kept.
 - [hosts-size.md](hosts-size.md): libraries and removed copies saved 700 lines of the client, the command and the hosts, not 1,500; what stayed, and why.
 - [strangers-review.md](strangers-review.md): a model that was new to the code followed a launch, a halo, a checkpoint and a patch through the code; where the map misled, and the names that still do.
+- [confirming-with-a-witness.md](confirming-with-a-witness.md): nothing is confirmed until a node has recorded it, and what that costs.
+- [encrypted-log.md](encrypted-log.md): the controllers' folders no longer reveal secrets.
+- [opening-exports.md](opening-exports.md): whose states are loaded freely, and what a stranger's may name.
+- [checking-every-task.md](checking-every-task.md): a twin of each native library, in place of samples.
+- [putting-the-drivers-files-back.md](putting-the-drivers-files-back.md): an attempt that lost the data of sound scripts, and was undone.

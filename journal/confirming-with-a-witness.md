@@ -42,3 +42,14 @@ In each of these, every disk in reach is just as in a run in which the promises 
 | Controllers on empty folders meet only a node that has never run | A new cluster, which must start unattended |
 | A restored folder is given `--trust-disk`, beside new nodes alone | The folder was not restored, and the operator's word is true |
 | A rack with most of the old controllers and a witness is cut off from a recovered cluster | The rest of the cluster has failed, and nobody has recovered anything |
+
+## The main job, and an upgrade
+
+Commit cdadf198 has this change, the encrypted log and the checks of every native task. It ran in turn with 9819ecfa, three times each, on an idle host with seven workers of four cores. All digests were equal.
+
+| Job | 9819ecfa | cdadf198 |
+|---|---|---|
+| Goodput of `stencil bench ocean`: 68 partitions of 16 MiB, 600 steps, a save every 5 s | 0.845, 0.885, 0.876 | 0.879, 0.875, 0.888 |
+| Seconds for the Fortran ocean example's 30 days, from start to exit | 25.0, 23.3, 24.6 | 25.5, 29.9, 25.0 |
+
+That example also went through an upgrade from 9819ecfa in mid-run, a killed leader and a lost durable node. After 3,600 steps it had the reference's digest and all its 40 records.

@@ -610,3 +610,19 @@ So a case that a file says remains may have ended, and a script that it names in
 - [The older checkpoint was let go before the newer one's pages were copied](refuge-goes-before-the-pages.md)
 - [An upgrade from 2c8e4fa failed jobs that read NetCDF or captured a dataclass](upgrade-fails-ordinary-kernels.md)
 - [A woken MPI rank overwrote the next job's results](woken-rank-of-another-job.md)
+- [A forcing file that names no calendar changed its meaning](calendar-was-guessed.md)
+- [A worker that was deadlocked inside held its job for ever](deadlocked-worker.md)
+- [A rerun missed an edit that kept a huge file's size and time](edit-to-a-huge-input.md)
+- [A resume ignored an edited initial value without a word](edited-initial-value.md)
+- [A failed job hid a record whose background write was lost](failed-job-loses-a-staged-record.md)
+- [Three seeds of the simulator never finish their jobs (open)](jobs-that-never-end.md)
+- [A rerun listed the files of the next launch](listing-after-skipped-steps.md)
+- [A message outlived its edge if another graph had the same one](message-outlives-its-edge.md)
+- [A new empty graph took an exported one's edges](new-graph-takes-exported-edges.md)
+- [Bugs of drivers' files that were judged and not fixed](open-bugs-of-drivers-files.md)
+- [A rerun failed its job over a file that its earlier run had removed](rerun-fails-on-its-own-removal.md)
+- [A second grid of one shape changed its order](second-grid-changed-its-order.md)
+- [A rerun skipped steps that had changed a buffer or a jitclass](state-misses-compiled-data.md)
+- [Uploads of tables ignored their labels](tables-go-by-position.md)
+- [A rerun repeated an update of a file that was open during a fetch](update-across-a-fetch-is-repeated.md)
+- [The next job is given a worker that is about to end itself (open)](worker-of-a-cancelled-job.md)

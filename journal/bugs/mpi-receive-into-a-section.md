@@ -15,3 +15,4 @@
 
 **What failed:** The first fix had the modules pass descriptors. It missed `mpif.h` and wrappers, and an independent tester (a model) found that wrappers with a `type(*)` buffer no longer compiled.
 A component of an array of a derived type, such as `cells%heat`, defeated both fixes. gfortran copies it in a loop of its own, even for a descriptor, and nothing marks the copy.
+It does the same with a section that `associate` has named, as a second tester (a model) found. Descriptors served that, but the standard allows those wrappers, and not that receive.

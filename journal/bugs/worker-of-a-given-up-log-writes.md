@@ -6,6 +6,8 @@
 
 **Cause.** A job fences the others that its log knows to be over. It left unknown ones alone, since another cluster may share the folder.
 
-**Fix.** Workers mark their stores with the cluster's id, which outlasts its logs. An unknown job with that mark is fenced. Its copies are kept.
+**Fix.** Workers mark their stores with the cluster's id and its controllers' addresses, which outlast its logs. An unknown job with that mark is fenced. Its copies are kept.
+
+**What failed.** The first mark was the id alone. A second tester (a model) ran a copy of the cluster beside it, whose job fenced a live one. So a log that is given up together with its controllers' addresses is still not fenced.
 
 **Test.** `test_nor_those_of_a_job_under_a_new_log`, in `python/tests/test_woken_workers.py`.

@@ -135,6 +135,18 @@ def test_a_replay_may_find_an_input_that_was_awaited(own_cluster, tmp_path):
         assert job.driver.poll() is None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Input that appears")
+def test_but_not_one_that_the_model_went_on_without(own_cluster, tmp_path):
+    looks = 'mkdir(open("now", 0) < 0 ? "missed" : "found", 0777)'
+    build_loop(tmp_path, before=f'{looks}, access("now", F_OK) || mkdir("replayed", 0777), pause()')
+    with running(own_cluster, tmp_path, ranks=1) as job:
+        wait_for((tmp_path / "missed").exists)
+        (tmp_path / "now").touch()
+        os.kill(wait_for(job.ranks)[0], signal.SIGKILL)
+        wait_for(lambda: (tmp_path / "replayed").exists() or job.driver.poll() is not None)
+    assert not (tmp_path / "found").exists()
+
+
 def test_no_unread_variable_reaches_an_export_or_the_log(tmp_path, monkeypatch):
     shown = 'held, getenv("EARLY"), getenv("LATE"), getenv("GIVEN"), !getenv("DROPPED")'
     before, after = 'char *held = getenv("EARLY")', f'if (me) printf("%s %s %s %s %d", {shown})'

@@ -39,7 +39,8 @@ class Unpickler(restoring.Unpickler):
         if type(pid) is not tuple:
             return pid
         if type(pid[0]) is str:
-            return self._identical(*pickle.loads(pid[1]), pid[3:])
+            serial, home, atom = pickle.loads(pid[1])
+            return self._identical(serial, home, atom, pid[3:])
         return pid[1:] if pid[0] == _TUPLE else super().persistent_load(pid)
 
     def _identical(
@@ -48,9 +49,10 @@ class Unpickler(restoring.Unpickler):
         """A constant that code compares by identity. Its `home` is a package that has it too."""
         known = vars(self).setdefault("_identicals", {})
         if serial not in known:
-            own = value = self.persistent_load(items) if items else atom
+            value = self.persistent_load(items) if items else atom
+            own: Any = value
             if home:
-                own = getattr(importlib.import_module(home[0]), home[1], None)
+                own = getattr(importlib.import_module(home[0]), home[1], value)
                 for index in (home[2:] and home[2]) or ():
                     own = own[index]
             known[serial] = own if repr(own) == repr(value) else value

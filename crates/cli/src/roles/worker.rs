@@ -54,5 +54,10 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         leader,
         observer: Arc::new(Observer(scoreboard)),
     };
+    // A copy of a cluster has its id, but other controllers.
+    if let Ok(controllers) = crate::folder::read_controllers(&setup.cluster_dir) {
+        let id = config.access.cluster_id();
+        stencil_kernels::mark_copies_as_of(&format!("{id} {controllers:?}"));
+    }
     host::runtime()?.block_on(stencil_worker::serve(config)).map_err(Error::failed)
 }

@@ -35,8 +35,8 @@ pub fn list_copies_in(data_dir: &Path) {
 }
 
 /// Has this process mark its stores as those of a cluster.
-pub fn mark_copies_as_of(cluster: impl std::fmt::Display) {
-    _ = CLUSTER_MARK.set(format!("cluster-{cluster}"));
+pub fn mark_copies_as_of(cluster: &str) {
+    _ = CLUSTER_MARK.set(format!("cluster-{:016x}", xxh3_64(cluster.as_bytes())));
 }
 
 /// Notes that a worker of this one's cluster uses a job's store.

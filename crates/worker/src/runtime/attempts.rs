@@ -21,7 +21,6 @@ type Question = ((Incarnation, Attempt), std::sync::mpsc::Sender<Option<bool>>);
 
 /// Starts to serve the returned check, which must be called outside the runtime's threads.
 pub fn start(access: Access, leader: watch::Receiver<Option<String>>) -> AttemptCheck {
-    stencil_kernels::mark_copies_as_of(access.cluster_id());
     let (relayed, asked) = mpsc::unbounded_channel();
     // The caller must not touch Tokio: a thread's first use of that takes the dynamic linker's
     // lock, which a library's constructor holds while it waits for this check.
