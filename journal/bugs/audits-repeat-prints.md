@@ -6,7 +6,7 @@
 
 **Cause.** A muted copy was relinked only to silent narrow streams and `printf`.
 
-**Fix, in part.** It gets silent wide streams too, and `perror`, `wprintf`, `warn` and their relatives.
+**Fix, in part.** It gets silent wide streams too, and `perror`, `wprintf`, `warn` and their relatives. If it opens `/dev/stdout` or `/dev/stderr`, it gets `/dev/null`.
 
 **What remains.** An installed library is loaded once for all copies, so it cannot be relinked for one. Its descriptors belong to the whole worker: pointing them elsewhere during an audit would lose what other cores print.
 

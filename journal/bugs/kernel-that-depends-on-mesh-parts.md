@@ -8,7 +8,7 @@
 
 **Fix, in part.** A part that disowns the second half of its rows needs neither, since those rows lie just where a halo's would. Sampled tasks run again like that, and the first half must agree. In a field that was given without its halo, the other rows are zeroed.
 
-**What remains.** A row that depends only on earlier rows, as in a sweep, comes out the same. Disowning the first half would mean renumbering every table, and tables do not say which rows they index. Reductions are not compared, nor are tasks that write files or fail on the half.
+**What remains.** A row that depends only on earlier rows, as in a sweep, comes out the same. Disowning the first half would mean renumbering every table, and tables do not say which rows they index. Differences in rounding pass: comparing bits refused `t @ dz`, as a tester showed. Reductions are not compared, nor are tasks that write files or fail on the half.
 
 **Cost.** A few more runs of each kernel, and then one in 1,024. A native library is loaded once more on each core.
 

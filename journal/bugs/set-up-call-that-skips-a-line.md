@@ -6,8 +6,6 @@
 
 **Cause.** A call that changes no variable runs in every partition, and a unit's position lies in Fortran's run-time library.
 
-**Fix.** In a library that reads units or descriptors, or draws from Fortran's generator, a call is made once in each copy unless it writes a file. Watching the run-time library's memory would not do, since printing changes that too.
-
-**Cost.** Such a library's call that only prints does so once for each core, and not for each tile.
+**Fix.** Units are asked for their positions before and after the call. Watching the run-time library's memory would not do, since printing changes that too. Going by what the library imports [lost files](call-skipped-in-some-partitions.md). A call that only advances Fortran's generator is still repeated.
 
 **Test.** `test_a_call_that_only_skips_a_line_is_made_once` in `python/tests/test_later_copies.py`.

@@ -98,6 +98,23 @@ def run_with_state(venue: Venue, folder: Path, leave: str) -> float:
         return float(u.fetch()[0])
 
 
+@pytest.mark.parametrize("call", ['fopen("/dev/null", "r")', "tmpfile()", "dup(0)"])
+def test_a_twin_repeats_nothing_that_leaks(tmp_path: Path, call: str) -> None:
+    first_call = f"static int ready; if (!ready) ready = 1, {call};"
+    (tmp_path / "k.c").write_text(f"""#include <stdio.h>
+#include <unistd.h>
+#include "stencil.h"
+int step(stencil_task *task) {{ {first_call} return STENCIL_OK; }}""")
+    step = stencil.build(tmp_path / "k.c", flags=["-w"]).step
+    with stencil.Job(reference=True) as job:
+        u, counts = job.grid((1,), tiles=(1,)).field("u"), []
+        for _ in job.steps(200):
+            job.launch(step, u)
+            job.wait()
+            counts.append(len([*Path("/proc/self/fd").iterdir()]))
+    assert counts[-1] < counts[0] + 50
+
+
 @pytest.fixture(params=["reference", "worker"])
 def serial(request: pytest.FixtureRequest, one_core: Path) -> Venue:
     return {"reference": True} if request.param == "reference" else {"cluster": one_core}

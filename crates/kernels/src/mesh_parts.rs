@@ -1,14 +1,16 @@
 //! Tests that a kernel does not depend on a mesh's automatic parts.
 //!
 //! A task runs again as if its part owned only the first half of its rows. The other half then counts
-//! as halo, so nothing moves, and all tables stay valid. The first half must come out the same.
+//! as halo, so nothing moves, and all tables stay valid. The first half must come out the same, but for rounding.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stencil_model::files::{FileChange, FileUse};
-use stencil_model::{Buffer, FieldId, Kernel, KernelError, PartitionId, Schema, Task, Topology};
+use stencil_model::{
+    Buffer, Dtype, FieldId, Kernel, KernelError, PartitionId, Schema, Task, Topology,
+};
 use thread_local::ThreadLocal;
 
 /// A piece of a job's code that ends with this and the name of a table of numbers says that the
@@ -78,6 +80,26 @@ fn usable_and_own_bytes(task: &Task<'_>, schema: &Schema, field: FieldId) -> (us
     (if is_whole { piece.stored_bytes() } else { piece.state_bytes() }, piece.state_bytes())
 }
 
+/// None, unless the items are floats.
+fn floats(dtype: Option<Dtype>, bytes: &[u8]) -> impl Iterator<Item = f64> {
+    let of = |wanted| if dtype == Some(wanted) { bytes } else { &[] };
+    let singles = of(Dtype::F32).as_chunks().0.iter().map(|&it| f64::from(f32::from_ne_bytes(it)));
+    singles.chain(of(Dtype::F64).as_chunks().0.iter().map(|&it| f64::from_ne_bytes(it)))
+}
+
+/// Whether the items differ by more than rounding could, given the `largest` number in the task's
+/// fields. BLAS rounds a row by its place in the array, although that row uses nothing but itself.
+fn differ(dtype: Option<Dtype>, one: &[u8], other: &[u8], largest: f64) -> bool {
+    let tolerance = match dtype {
+        Some(Dtype::F32) => 1e-4,
+        Some(Dtype::F64) => 1e-6,
+        _ => return one != other,
+    };
+    let are_far =
+        |(a, b): (f64, f64)| a.is_nan() != b.is_nan() || (a - b).abs() > tolerance * largest;
+    floats(dtype, one).zip(floats(dtype, other)).any(are_far)
+}
+
 impl Kernel for Tested {
     fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
         if !self.is_due(task) {
@@ -98,6 +120,10 @@ impl Kernel for Tested {
         let is_repeatable =
             files.iter().all(|it| matches!(it.change, None | Some(FileChange::Appended { .. })));
         self.threads.get_or_default().borrow_mut().files.extend(files);
+        let fields = launch.reads.iter().chain(&launch.writes).zip(task.stored());
+        let sizes =
+            fields.flat_map(|(&it, stored)| floats(schema.field(it).layout.dtype(), stored));
+        let largest = sizes.map(f64::abs).filter(|it| it.is_finite()).fold(0.0, f64::max);
         let half = &mut Task { is_muted: true, reads, writes, reductions, schema, ..*task };
         // A kernel may fail there because it has captured, or cached, something of its real part.
         if !is_repeatable || self.kernel.run(half).is_err() {
@@ -107,7 +133,7 @@ impl Kernel for Tested {
             launch.writes.iter().zip(task.writes.iter().zip(&*half.writes))
         {
             let (_, own) = usable_and_own_bytes(task, schema, field);
-            if schema.canonical(field, &whole[..own]) != schema.canonical(field, &half[..own]) {
+            if differ(schema.field(field).layout.dtype(), &whole[..own], &half[..own], largest) {
                 return Err(format!(
                     "with parts=\"auto\" a kernel must work on any part, but it wrote other values to \
                      `{}` when its part owned fewer rows. Compute each row by gathering from its \

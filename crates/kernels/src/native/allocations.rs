@@ -126,6 +126,12 @@ pub fn may_take_blocks(name: &str) -> bool {
     TAKERS.iter().any(|taker| name.contains(taker))
 }
 
+/// Whether all the code of a process must agree on the function called `name`.
+pub fn is_of_allocator(name: &str) -> bool {
+    address_of(name, true).is_some()
+        || ["_Zn", "_Zd", "malloc_", "memalign", "valloc"].iter().any(|it| name.starts_with(it))
+}
+
 /// Whether the function `name` is one of C++'s that may free what came from `new`, as a string's do.
 pub fn may_delete(name: &str) -> bool {
     const STARTS: [&str; 6] = ["_Zn", "_Zd", "_ZNSo", "_ZSt4c", "_ZTI", "_ZTVN10__cxxabiv1"];
@@ -185,8 +191,9 @@ fn forget(address: *mut c_void) {
 }
 
 unsafe extern "C" fn malloc(bytes: usize) -> *mut c_void {
-    // SAFETY: it takes any size.
-    note(unsafe { libc::malloc(bytes) }, bytes)
+    // A noted block is cleared, since old pointers in it would be taken for the library's.
+    // SAFETY: both take any size.
+    unsafe { if OWNER.get().1 { calloc(1, bytes) } else { libc::malloc(bytes) } }
 }
 
 /// C++'s own operator is called only if there is no room, so that it throws.

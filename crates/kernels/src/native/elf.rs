@@ -83,6 +83,7 @@ impl Elf {
 
     /// A copy of the file that calls itself `own_path`, links to the paths that `path_of` gives for
     /// libraries' names, and calls the addresses that `address_of` gives for imported functions.
+    /// No other library can replace those of its functions for which `is_own` holds.
     ///
     /// The new names go in a segment that is added at the end, together with the longer table of
     /// segments. `None` if that is too far from the string table for a 32-bit offset.
@@ -91,6 +92,7 @@ impl Elf {
         own_path: &'a str,
         path_of: impl Fn(&str) -> Option<&'a str>,
         address_of: impl Fn(&str) -> Option<usize>,
+        is_own: impl Fn(&str) -> bool,
     ) -> Option<Vec<u8>> {
         let file = ElfFile64::<LE>::parse(&*self.bytes).ok()?;
         let mut copy = Edited { original: &self.bytes, bytes: self.bytes.clone() };
@@ -105,6 +107,11 @@ impl Elf {
                 // GCC marks C++'s inline variables, and the statics of templates, as unique. A process
                 // keeps one of each such name, so all copies would share it. Clang makes them weak.
                 new.set_st_info(elf::STB_WEAK, new.st_type());
+            } else if symbol.is_definition()
+                && (new.st_bind(), new.st_type()) == (elf::STB_GLOBAL, elf::STT_FUNC)
+                && is_own(symbol.name().ok()?)
+            {
+                new.st_other = elf::STV_PROTECTED.into();
             }
         }
 

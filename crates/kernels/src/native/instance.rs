@@ -30,7 +30,7 @@ use super::openmp::{self, Threads};
 use super::redirect::{self, OwnVariables, SetupGenerators};
 use super::statics::{self, Statics, is_on_heap};
 use super::stops;
-use super::{printing, reads};
+use super::{printing, reads, restorable};
 use crate::Signature;
 use crate::files::{self, Occasion};
 use crate::float_modes::StartingModes;
@@ -40,25 +40,8 @@ use crate::platform::Platform;
 /// copy of the machine's own, so that two cores can both read a namelist from unit 10.
 const FORTRAN_RUNTIME: &str = "libgfortran";
 
-/// A library that calls one of these may hold what its memory does not show, or act outside it.
-const UNRESTORABLE: [&str; 16] = [
-    "close",
-    "open",
-    "open64",
-    "__open_2",
-    "mmap",
-    "mmap64",
-    "pthread_key_create",
-    "__cxa_thread_atexit",
-    "fork",
-    "system",
-    "popen",
-    "posix_spawn",
-    "posix_spawnp",
-    "syscall",
-    "syslog",
-    "dprintf",
-];
+/// The units that are asked for their positions: those of `newunit`, and numbers that are not preconnected.
+const UNITS: [Range<c_int>; 3] = [-200..-9, 1..5, 7..10_000];
 
 fn is_random(function: &str) -> bool {
     function.starts_with("_gfortran_") && function.contains("rand")
@@ -120,23 +103,15 @@ impl Image {
         self.imports.iter().any(is_hidden) || !self.compared.is_empty() || self.has_thread_locals()
     }
 
-    /// Whether a call can advance a file or a generator that Fortran or the system keeps for it.
-    pub fn has_hidden_positions(&self) -> bool {
-        let moves = ["_gfortran_st_read", "_gfortran_st_backspace", "read", "lseek", "lseek64"];
-        self.user_imports().any(|name| is_random(name) || moves.contains(&name))
+    /// Whether a call can change what neither an instance's memory nor its units show.
+    fn reaches_unseen_state(&self) -> bool {
+        let moves = |name: &str| name.contains("rand") || name.contains("lseek") || name == "read";
+        self.links_to_installed() || self.user_imports().any(moves)
     }
 
     /// Whether putting an instance's [memory](super::memory) back is safe, and undoes a task.
     pub fn can_be_restored(&self) -> bool {
-        let is_beyond_memory = |name: &str| {
-            UNRESTORABLE.contains(&name)
-                || ["_gfortran_execute", "_gfortran_system_sub"]
-                    .iter()
-                    .any(|it| name.starts_with(it))
-        };
-        self.keeps_its_blocks()
-            && !self.starts_threads()
-            && !self.user_imports().any(is_beyond_memory)
+        self.keeps_its_blocks() && restorable::are_all(self.user_imports())
     }
 
     fn user_imports(&self) -> impl Iterator<Item = &str> {
@@ -222,7 +197,11 @@ impl Image {
                     .or_else(|| allocations::address_of(name, with_new).filter(|_| is_tracked))
                     .or_else(|| of_voice(name))
             };
-            let relinked = elf.relinked(&own_path, path_of, address_of);
+            // In a plain program, its own `gamma` or `step` would come before the C library's.
+            let is_own = |name: &str| {
+                std::ptr::eq(elf, &self.files[0].1) && !allocations::is_of_allocator(name)
+            };
+            let relinked = elf.relinked(&own_path, path_of, address_of, is_own);
             file.write_all(&relinked.ok_or("it has over 4 GiB of static variables")?)?;
         }
         Ok(files)
@@ -325,7 +304,8 @@ pub struct Instance {
     leaks_unseen: bool,
     /// Whether the pages of its blocks go back to the system when it is unloaded.
     discards_blocks: bool,
-    pub has_hidden_positions: bool,
+    reaches_unseen_state: bool,
+    reads_units: bool,
     threads: Threads,
     /// The dynamic linker's number for each file with thread-local variables, and their size.
     thread_locals: Vec<(usize, usize)>,
@@ -383,7 +363,8 @@ impl Instance {
             is_permanent: image.starts_threads(),
             leaks_unseen: image.has_thread_locals(),
             discards_blocks: voice == Voice::Muted && image.keeps_its_blocks(),
-            has_hidden_positions: image.has_hidden_positions(),
+            reaches_unseen_state: image.reaches_unseen_state(),
+            reads_units: image.user_imports().any(|name| name == "_gfortran_st_read"),
             threads: Threads::of(&library),
             thread_locals: thread_locals.collect(),
             library: Some(library),
@@ -491,29 +472,49 @@ impl Instance {
         unsafe { Statics::new(&self.segments, &self.variables) }
     }
 
-    /// The same, with this thread's own variables too. The watch must not outlive the thread either.
-    pub fn watch_with_thread_locals(&self) -> Statics {
-        // SAFETY: they are mapped for as long as the instance is loaded and the thread lives.
-        unsafe { Statics::new(&self.segments_with_thread_locals(), &[]) }
-    }
-
-    /// Its variables, with this thread's, and the blocks of its set-up that they lead to.
-    fn memory(&self, task: &Task<'_>) -> Vec<Range<usize>> {
+    /// Its variables, with this thread's, and what they lead to.
+    fn memory(&self, task: &Task<'_>) -> (Vec<Range<usize>>, Reached) {
         let variables = self.segments_with_thread_locals();
         // SAFETY: the variables are mapped for as long as the instance is loaded.
         let reached =
             unsafe { Reached::from(&variables, &self.process.allocations, task, |_| true) };
-        [variables, reached.blocks].concat()
+        (variables, reached)
     }
 
     /// A hash of each part of that memory.
     pub fn hash_memory(&self, task: &Task<'_>) -> Vec<u64> {
+        let (variables, reached) = self.memory(task);
         // SAFETY: it was mapped a moment ago, and the instance is not running.
-        unsafe { statics::hashes(&self.memory(task)) }
+        unsafe { statics::hashes(&[variables, reached.blocks].concat()) }
+    }
+
+    /// Whether it holds something whose changes those hashes may miss.
+    pub fn may_hide_changes(&self, task: &Task<'_>) -> bool {
+        self.has_allocated() && (self.reaches_unseen_state || self.memory(task).1.has_foreign)
+    }
+
+    /// The number and the position of each Fortran unit that it has opened, if it reads any.
+    pub fn units(&self) -> Vec<(c_int, i64)> {
+        type Tell = unsafe extern "C" fn(&c_int, &mut i64);
+        let library = self.library.as_ref().filter(|_| self.reads_units);
+        // SAFETY: this is the type of Fortran's `ftell`.
+        let tell = library.and_then(|it| unsafe { it.get::<Tell>("_gfortran_ftell_i8_sub") }.ok());
+        let Some(tell) = tell else { return Vec::new() };
+        let position = |unit| {
+            let mut position = -1;
+            // SAFETY: it takes any number, and gives -1 for a unit that is not open.
+            unsafe { tell(&unit, &mut position) };
+            (position >= 0).then_some((unit, position))
+        };
+        UNITS.into_iter().flatten().filter_map(position).collect()
     }
 
     /// A copy of that memory, if one can be made. It must not outlive the instance or the thread.
     pub fn snapshot(&self, task: &Task<'_>) -> Option<Snapshot> {
+        // A unit would go on from where the last task left it.
+        if !self.units().is_empty() {
+            return None;
+        }
         // SAFETY: the variables are mapped for as long as the instance is loaded and the thread lives.
         unsafe {
             Snapshot::new(&self.segments_with_thread_locals(), &self.process.allocations, task)

@@ -25,7 +25,8 @@ use crate::{Role, files};
 
 const NOT_A_SETUP_CALL: &str = "it sets its library's variables, but other copies of the library cannot \
     repeat it. That takes a launch with numbers alone, on all partitions and outside `repeat`, and a \
-    job may make only so many. Pass what changes from step to step to the kernels that use it";
+    job may make only so many. Pass what changes from step to step to the kernels that use it, and \
+    make its work arrays local";
 
 thread_local! {
     static THREAD: ThreadId = std::thread::current().id();

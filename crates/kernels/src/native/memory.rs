@@ -27,7 +27,7 @@ type Addresses = Range<usize>;
 pub struct Reached {
     pub blocks: Vec<Addresses>,
     /// Whether any points to memory that is neither the instance's nor its task's, such as a `FILE`.
-    has_foreign: bool,
+    pub has_foreign: bool,
 }
 
 impl Reached {

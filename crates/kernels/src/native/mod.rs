@@ -21,6 +21,7 @@ mod openmp;
 mod printing;
 mod reads;
 mod redirect;
+mod restorable;
 mod setup;
 mod statics;
 mod stops;

@@ -5,7 +5,7 @@
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
-use std::ffi::c_int;
+use std::ffi::{CStr, c_char, c_int};
 use std::sync::LazyLock;
 
 use super::calls::items;
@@ -48,12 +48,12 @@ fn cpp_stream(stream: &str, buffer: &str, file: usize) -> Option<usize> {
 }
 
 thread_local! {
-    static WRITES_TO_FILES: Cell<u64> = const { Cell::new(0) };
+    static OPEN_STREAMS: Cell<i64> = const { Cell::new(0) };
 }
 
-/// How often this thread's Fortran statements, or its calls of `write`, have written to a file.
-pub fn writes_to_files() -> u64 {
-    WRITES_TO_FILES.get()
+/// How many more C streams this thread's muted instances have opened than closed.
+pub fn open_streams() -> i64 {
+    OPEN_STREAMS.get()
 }
 
 /// The address of the replacement for the symbol called `name`, if it has one.
@@ -66,11 +66,41 @@ pub fn address_of<const IS_MUTED: bool>(name: &str) -> Option<usize> {
         "wprintf" | "vwprintf" | "__wprintf_chk" | "__vwprintf_chk" | "putwchar" => print as _,
         "putchar_unlocked" | "perror" | "warn" | "warnx" | "vwarn" | "vwarnx" => print as _,
         "_ZSt5wcout" | "_ZSt5wcerr" | "_ZSt5wclog" => return *NOWHERE_IN_WIDE_CPP,
+        "open" | "open64" => open as _,
+        "fopen" | "fopen64" => fopen as _,
+        "fclose" => fclose as _,
         "stdout" | "stderr" if *NOWHERE != 0 => std::ptr::from_ref(&*NOWHERE).cast(),
         "_ZSt4cout" | "_ZSt4cerr" | "_ZSt4clog" => return *NOWHERE_IN_CPP,
         _ => return None,
     };
     Some(address as usize)
+}
+
+/// # Safety
+/// `path` is null, or a C string.
+unsafe fn silenced(path: *const c_char) -> *const c_char {
+    let outputs = [c"/dev/stdout", c"/dev/stderr", c"/dev/fd/1", c"/dev/fd/2"];
+    // SAFETY: as above.
+    let is_output = !path.is_null() && outputs.contains(&unsafe { CStr::from_ptr(path) });
+    if is_output { c"/dev/null".as_ptr() } else { path }
+}
+
+unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: c_int) -> c_int {
+    // SAFETY: these are the caller's arguments. The mode is used only if it was given.
+    unsafe { libc::open(silenced(path), flags, mode) }
+}
+
+unsafe extern "C" fn fopen(path: *const c_char, mode: *const c_char) -> *mut libc::FILE {
+    // SAFETY: these are the caller's arguments.
+    let stream = unsafe { libc::fopen(silenced(path), mode) };
+    OPEN_STREAMS.set(open_streams() + i64::from(!stream.is_null()));
+    stream
+}
+
+unsafe extern "C" fn fclose(stream: *mut libc::FILE) -> c_int {
+    OPEN_STREAMS.set(open_streams() - 1);
+    // SAFETY: this is the caller's argument.
+    unsafe { libc::fclose(stream) }
 }
 
 extern "C" fn print() -> c_int {
@@ -103,8 +133,6 @@ unsafe extern "C" fn writev<const IS_MUTED: bool>(
         if IS_MUTED {
             return text.len() as isize;
         }
-    } else {
-        WRITES_TO_FILES.set(writes_to_files() + 1);
     }
     // SAFETY: these are the caller's arguments to the same function.
     unsafe { libc::writev(file, parts, count) }

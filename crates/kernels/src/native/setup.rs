@@ -10,7 +10,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::context::{DriverContext, Environment};
 use super::instance::{Function, Instance};
-use super::printing::writes_to_files;
 use crate::files::{self, Occasion};
 use crate::{Role, Signature};
 
@@ -93,8 +92,7 @@ impl Setups {
         task: &Task<'_>,
     ) -> Result<(), KernelError> {
         for (call, &hash) in self.calls.iter().zip(&self.hashes).skip(progress.hashes.len()) {
-            let (SetupCall { name, signature, params, iteration, .. }, statics) =
-                (&call.made, instance.watch_with_thread_locals());
+            let SetupCall { name, signature, params, iteration, .. } = &call.made;
             let mut task = Task {
                 iteration: *iteration,
                 params,
@@ -109,14 +107,16 @@ impl Setups {
             let occasion = if is_launched { Occasion::Launch } else { Occasion::Copy };
             let key = instance.set_up_key(&self.hashes[..number]);
             let set_up = || {
-                let writes = writes_to_files();
+                let before = (instance.hash_memory(&task), instance.units());
                 instance.set_up(call.function, signature, call.environment, &mut task)?;
-                // A call may have skipped a line or drawn a number. One that writes files is taken
-                // to be each partition's output instead.
-                let may_have_advanced = instance.has_hidden_positions
-                    && writes == writes_to_files()
-                    && !files::thread::has_changes();
-                Ok(may_have_advanced || statics.has_changed() || instance.has_allocated())
+                // A call that writes files is each partition's output, unless its library has been set up.
+                let is_once = match files::thread::has_changes() {
+                    true => instance.has_allocated(),
+                    false => before.1 != instance.units(),
+                };
+                Ok(is_once
+                    || before.0 != instance.hash_memory(&task)
+                    || instance.may_hide_changes(&task))
             };
             progress.has_set_variables = files::thread::set_up(key, occasion, set_up)
                 .map_err(|why| format!("its set-up call `{name}` failed: {why}"))?;

@@ -15,6 +15,7 @@ use super::Callable;
 use super::audit::{self, Outputs};
 use super::instance::{Function, Image, Instance, Voice};
 use super::memory::Snapshot;
+use super::printing::open_streams;
 use super::setup::Progress;
 
 /// A run is slow if it takes this many times as long as the task itself, and [`SLOW_MARGIN`] more.
@@ -111,6 +112,7 @@ impl Twin {
             }
         }
         let Some(snapshot) = start else { return Verdict::CannotBeRestored };
+        let streams = open_streams();
         KNOWN_CAUSE.set(Some(audit::CAUSE_OF_CRASH));
         let (outcome, own_time) = timed(|| kernel.run(instance, again));
         KNOWN_CAUSE.set(None);
@@ -119,7 +121,8 @@ impl Twin {
         }
         let History { slow_runs, kept } = kernels.entry(kernel.function).or_default();
         *slow_runs = if own_time > time * SLOW_FACTOR + SLOW_MARGIN { *slow_runs + 1 } else { 0 };
-        if *slow_runs < SLOW_RUNS_MAX && snapshot.restore(again) {
+        // A first call may have left a file open, where no variable shows it.
+        if *slow_runs < SLOW_RUNS_MAX && streams == open_streams() && snapshot.restore(again) {
             return Verdict::Agrees;
         }
         (*start, *slow_runs, *kept) = (None, 0, *kept + 1);
