@@ -17,12 +17,13 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _native
 from stencil._capture import log_records
-from stencil._driver import naming, notebook, queueing, unfinished, venue
+from stencil._driver import lost_records, naming, notebook, queueing, unfinished, venue
 from stencil._driver.core import JobCore
 from stencil._io.axes import Axes
 from stencil._io.cf import Time
 from stencil._io.description import Options
 from stencil._io.tiling import FOLD_SLACK, ONE_GRID, Tiling
+from stencil._io.twins import Twins
 from stencil._io.variables import Levels
 from stencil._lints import stalls, syntax
 from stencil._mesh.connectivity import Connectivity, On
@@ -106,6 +107,7 @@ class Job(JobCore):
         files.review_programs()
         with files.unobserved():
             self._cluster = venue.cluster(cluster, reference)
+        self._cluster_folder = cluster and os.path.abspath(cluster)
         self._recorder = venue.recorder(self) if venue.recorder else None
         self._trail: Trail | None = None
         if self._recorder:
@@ -125,9 +127,10 @@ class Job(JobCore):
                 check = queueing.deadlock_check(folder, self.name, (workers or 1) + spares)
                 self._native.check_while_waiting(check)
         self._launcher = self._recorder.launcher if self._recorder else Launcher(self._native)
-        self._outputs, self._grids, self._fields = [], [], {}
+        self._outputs, self._grids, self._fields, self._uploads = [], [], {}, {}
         self._heirs = [Dropped(self)] if self._native.exported_place() else []
         self._subsets: dict[frozenset[int], Subset] = {}
+        self._twins: dict[tuple[int, ...], Twins] = {}
         self._loop_copies: builtins.list[Any] = []
         self._is_open, self._process = True, os.getpid()
         self._state, self._follower = "running", notebook.follower(self)
@@ -229,10 +232,12 @@ class Job(JobCore):
         tiling = tiling.for_fold(thickness) if fold else tiling
         if self._recorder:
             tiling = self._recorder.on_grid(tiling, thickness, mask is not None)
-        axes = Axes(len(tiling.shape))
+        twins = self._twins.setdefault(tiling.shape, Twins())
+        axes = twins.undeclared(len(tiling.shape))
         if dims or coords:
             axes = Axes.declared(tiling.shape, dims or tuple(coords or ()), coords or {})
         grid = Grid(self, tiling, halo, periodic, fold, corners, star, mask, ghosts, axes, cost)
+        twins.add(axes, is_declared=bool(dims or coords))
         self._label_fields()
         return grid
 
@@ -519,6 +524,12 @@ class Job(JobCore):
         with ExitStack() as learning:
             for axes in {it.grid._axes for it in fields if isinstance(it, TiledField)}:
                 learning.enter_context(axes.undone_on_error())
+                if not (axes.dims or dims) and axes.twins():
+                    print(
+                        f"{path} does not get the axes of another grid of its shape; declare its "
+                        "own grid with dims and coords",
+                        file=sys.stderr,
+                    )
             output = Output(self, venue.resolve_output(path), fields, options, overwrite)
         self._outputs.append(output)
         self._label_fields()
@@ -585,11 +596,13 @@ class Job(JobCore):
             self._trail.note_finish()
         self._launcher.close()
         self._loop_copies.clear()
+        lost = {}
         try:
             with suppress(KeyboardInterrupt):
                 for output in self._outputs if error is not None else ():
                     with suppress(Error):
-                        output._salvage()
+                        if record := output._salvage():
+                            lost[output] = record
             blamed = not (error is None or interrupted or files.is_refusal(self._native, error))
             has_ended = self._native.leave(
                 traceback.format_exception_only(error)[0].strip() if blamed else None
@@ -599,6 +612,10 @@ class Job(JobCore):
             if interrupted and self._cluster is not None:
                 self._cancel(self._cluster)
             elif blamed and self._cluster is not None:
+                if lost and has_ended:
+                    folder = self._cluster.temporary_folder() or self._cluster_folder
+                    with suppress(KeyboardInterrupt):
+                        lost_records.rewrite(folder, self.name, lost)
                 venue.export_if_temporary(self._cluster, self.name)
         finally:
             self._log_records.drain()
