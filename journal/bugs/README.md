@@ -626,3 +626,8 @@ So a case that a file says remains may have ended, and a script that it names in
 - [Uploads of tables ignored their labels](tables-go-by-position.md)
 - [A rerun repeated an update of a file that was open during a fetch](update-across-a-fetch-is-repeated.md)
 - [The next job is given a worker that is about to end itself (open)](worker-of-a-cancelled-job.md)
+- [A launch with numbers alone was skipped in some partitions](call-skipped-in-some-partitions.md)
+- [Halos and a save pass the bound on memory](memory-for-halos-attempt.md)
+- [The C library replaced a library's own function](own-function-is-replaced.md)
+- [A twin leaked a descriptor in every task](twin-leaks-a-first-calls-file.md)
+- [A twin read on in an open unit](twin-reads-on-in-a-unit.md)
