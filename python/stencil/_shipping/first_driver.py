@@ -123,7 +123,8 @@ class FirstDriver:
         return {
             name: os.fsencode(at)
             for name, at in zip(map(os.fsencode, noted), noted.values(), strict=True)
-            if name in places() or (name in inherited and package_of(at) in sys.modules)
+            if _inside(places().get(name, b"")) == _inside(os.fsencode(at))
+            or (name in inherited and package_of(at) in sys.modules)
         }
 
     def note_logged_places(self) -> None:
@@ -187,6 +188,10 @@ def places() -> dict[bytes, bytes]:
     """The variables that have been pointed into an installed package, as by importing netCDF4."""
     values = ((name, os.environb.get(name, b"")) for name in _changed())
     return {name: it for name, it in values if _IN_A_PACKAGE.fullmatch(it)}
+
+
+def _inside(place: bytes) -> bytes:
+    return place.rpartition(b"-packages/")[2]
 
 
 def _first_folder() -> str:
