@@ -631,3 +631,4 @@ So a case that a file says remains may have ended, and a script that it names in
 - [The C library replaced a library's own function](own-function-is-replaced.md)
 - [A twin leaked a descriptor in every task](twin-leaks-a-first-calls-file.md)
 - [A twin read on in an open unit](twin-reads-on-in-a-unit.md)
+- [A long string constant hung `stencil.build`](long-string-hangs-a-build.md)

@@ -23,10 +23,10 @@ from stencil.errors import BadInput
 _FUNCTION = re.compile(r"^;; Function .*? \(\*?([^\s,]+), funcdef_no.*", re.M)
 _SIGN = re.compile(r"(COPYSIGN|XORSIGN|copysign\w*) \(")
 _REAL_VECTOR = re.compile(r"vector\(\d+\) (?:const )?(?:real\(kind=\d\)|float|double) (\S+);")
-_EXTREME = re.compile(r"((\S*)_\d+) = (?:M(?:IN|AX)_EXPR|\.(?:COND|REDUC)_M(?:IN|AX))")
+_EXTREME = re.compile(r"(?<!\S)((\S*)_\d+) = (?:M(?:IN|AX)_EXPR|\.(?:COND|REDUC)_M(?:IN|AX))")
 _INTEGER_VECTOR = re.compile(r"vector\(\d+\) (?!(const )?(real\(|float|double|<\w+-boolean))")
 """Any operation on these may become an `and`, as two shifts do."""
-_COMPARISON = re.compile(r"(\S+) = (\{.*?\}|\S+) u?[<>]=? (\{.*?\}|\S+);")
+_COMPARISON = re.compile(r"(?<!\S)(\S+) = (\{.*?\}|\S+) u?[<>]=? (\{.*?\}|\S+);")
 _SELECTION = re.compile(r"= (?:\.VCOND\w* \(|VEC_COND_EXPR <)(.*)[)>];")
 _VALUE = re.compile(r"\{.*?\}|[^\s,]*_\d+(?:\(D\))?")
 
