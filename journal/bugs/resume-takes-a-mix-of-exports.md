@@ -10,6 +10,6 @@ Found by an independent tester (a model), on the controllers' log and other guar
 
 **Cost.** A seal and a resume open each file, where they only asked for its length. An export whose arrays were edited cannot be resumed.
 
-**What remains.** Two exports of earlier releases have no list, so a mix of those is not noticed.
+**What remains.** Two exports of earlier releases have no list, so a mix of those is not noticed. No fix exists: a chunk holds only its items and their checksum, so the mix is, byte for byte, the export of a job that had those values. The files' times tell nothing, since a copy changes them.
 
 **Test.** `python/tests/test_mixed_exports.py`.

@@ -195,15 +195,19 @@ def test_an_export_of_9819ecfa_outlasts_a_new_output(cluster: Cluster, tmp_path:
         model.check("output")
 
 
+def test_graphs_may_not_change_places_in_one(cluster: Cluster, tmp_path: Path) -> None:
+    model = Model(cluster, tmp_path, GRAPHS, "9819ecfa-graphs")
+    for how in "swap", "add":
+        assert "which of the script's graphs" in model.resume(how, code=2)[1]
+    model.check("same")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it does not describe its topologies")
-@pytest.mark.parametrize("name", ["graphs", "messages", "land"])
+@pytest.mark.parametrize("name", ["messages", "land"])
 def test_an_export_of_9819ecfa_is_not_misread(cluster: Cluster, tmp_path: Path, name: str) -> None:
-    body = {"graphs": GRAPHS, "messages": MESSAGES, "land": OPENED}[name]
+    body = {"messages": MESSAGES, "land": OPENED}[name]
     model = Model(cluster, tmp_path, body, f"9819ecfa-{name}")
-    if name == "graphs":
-        model.check("swap")
-    else:
-        model.resume("single+open", code=2)
+    model.resume("single+open", code=2)
 
 
 INTERRUPTED = """

@@ -343,8 +343,7 @@ impl GraphDescription {
             return Pairing::new(&self.topologies, structure.schema())
                 .with_edges(&self.topologies, &self.edges);
         }
-        let graphs: BTreeSet<_> = self.edges.iter().map(|edge| TopologyId(edge[0])).collect();
-        Pairing::of_graphs(&Vec::from_iter(graphs), structure)
+        Pairing::of_edges(&self.edges, structure)
     }
 
     /// The edit that gives `structure` these partitions and edges. Its new graphs keep their own.

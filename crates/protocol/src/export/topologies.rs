@@ -4,7 +4,7 @@
 //! known by what they are. What only the driver knows of that, it says in
 //! [labels](stencil_model::Declaration::Labels), which a job's record does not compare.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use stencil_model::messages::carrier_of;
@@ -183,7 +183,33 @@ impl Pairing {
     }
 
     /// For an export of an earlier version, which gives only the ids of the graphs that had edges.
-    pub(super) fn of_graphs(exported: &[TopologyId], structure: &Structure) -> Self {
+    /// A graph that is set up with the edges which another had, and not with its own, has moved.
+    pub(super) fn of_edges(edges: &[[u32; 3]], structure: &Structure) -> Self {
+        let by_graph = |edges: &[[u32; 3]]| {
+            let mut found = BTreeMap::<_, BTreeSet<_>>::new();
+            for &[id, from, to] in edges {
+                found.entry(TopologyId(id)).or_default().insert((from, to));
+            }
+            found
+        };
+        let (then, now) =
+            (by_graph(edges), by_graph(&super::GraphDescription::of(structure).edges));
+        let mut pairing = Self::of_graphs(&Vec::from_iter(then.keys().copied()), structure);
+        let is_kept = |(old, new): &(&TopologyId, &TopologyId)| then.get(old) == now.get(new);
+        let (olds, news): (Vec<TopologyId>, Vec<TopologyId>) =
+            pairing.ids.iter().filter(is_kept).unzip();
+        let is_paired_with_edges =
+            |id| pairing.ids.iter().any(|(old, new)| new == id && then.contains_key(old));
+        let has_moved = now.iter().any(|(id, edges)| {
+            !news.contains(id)
+                && is_paired_with_edges(id)
+                && then.iter().any(|(old, it)| it == edges && !olds.contains(old))
+        });
+        pairing.is_ambiguous |= has_moved;
+        pairing
+    }
+
+    fn of_graphs(exported: &[TopologyId], structure: &Structure) -> Self {
         let is_graph = |id: &TopologyId| *structure.schema().topology(*id) == Topology::Graph;
         let mut ours: Vec<_> = structure.topologies().filter(is_graph).collect();
         if exported.iter().all(|id| ours.contains(id)) {
