@@ -6,8 +6,8 @@
 
 **Cause.** A full disk counted as any other error of a kernel.
 
-**Fix.** Workers, and the driver's thread that shows records, try again for a minute. Declaring an output, `flush` and the job's finish still fail at once if the driver finds no room.
+**Fix.** Workers, the driver's thread that shows records, and the job's last flush try again for a minute. Declaring an output and the script's own `flush` raise at once, and the script may call them again. Workers cannot wait for good, since a task that never ends is taken for a hang.
 
 **Cost.** A disk that stays full fails the job a minute later.
 
-**Test.** `test_a_worker_waits_for_room_on_the_outputs_disk` in `python/tests/test_last_records.py`.
+**Test.** `test_a_worker_waits_for_room_on_the_outputs_disk` in `python/tests/test_last_records.py`, and `test_a_finishing_job_waits_for_room` in `python/tests/test_lost_records.py`.

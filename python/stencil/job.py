@@ -22,6 +22,7 @@ from stencil._driver.core import JobCore
 from stencil._io.axes import Axes
 from stencil._io.cf import Time
 from stencil._io.description import Options
+from stencil._io.disk import until_there_is_room
 from stencil._io.tiling import FOLD_SLACK, ONE_GRID, Tiling
 from stencil._io.twins import Twins
 from stencil._io.variables import Levels
@@ -556,7 +557,7 @@ class Job(JobCore):
     def _flush_outputs(self) -> None:
         """A job that fails here has dropped nothing from any of them."""
         for output in self._outputs:
-            output.flush()
+            until_there_is_room(output.flush)
         if self._heirs:
             take_inheritance(self)
         complete_logs(self._native)

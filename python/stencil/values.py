@@ -416,7 +416,8 @@ class Vector(NDArrayOperatorsMixin, Described):
             raise BadInput("a vector cannot be changed in place; write `a = a + b`")
         shapes = {(len(each),) if isinstance(each, Vector) else np.shape(each) for each in inputs}
         is_by_item = method == "__call__" and ufunc.nout == 1 and not (options or ufunc.signature)
-        if not is_by_item or shapes - {(), (len(self),)}:
+        has_mask = any(np.ma.is_masked(it) for it in inputs if isinstance(it, np.ndarray))
+        if has_mask or not is_by_item or shapes - {(), (len(self),)}:
             known = (each.fetch() if isinstance(each, Vector) else each for each in inputs)
             return getattr(ufunc, method)(*known, **options)
         rows = (it if isinstance(it, Vector) or np.ndim(it) else [it] * len(self) for it in inputs)

@@ -145,3 +145,9 @@ def test_an_export_from_the_set_up_resumes(
 ) -> None:
     drive("run", SET_UP % state, "die", code=9)
     assert resume(cluster, tmp_path, tmp_path) == "29.0"
+
+
+def test_a_vector_times_a_masked_array_keeps_the_mask(job: stencil.Job) -> None:
+    u = job.grid((2,), (1,)).field("u", 1.0)
+    product = stencil.Vector([u.sum(), u.max()]) * np.ma.array([2.0, 3], mask=[0, 1])
+    assert product.tolist() == [4, None]

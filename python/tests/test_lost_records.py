@@ -1,16 +1,18 @@
-"""A failed job shows a committed record that only its checkpoint has."""
+"""A job's last record outlasts a lost write, and a disk that is full for a moment."""
 
+import errno
 from pathlib import Path
 
 import pytest
 from support import Cluster, wait_for
 from test_last_records import pair, shown
+from test_output_owners import fail_once
 
 import stencil
 
 
 @pytest.mark.parametrize(("name", "is_kernels"), [("u.zarr", False), ("u.nc", True)])
-def test_it_is_taken_from_there(
+def test_a_failed_job_takes_it_from_its_checkpoint(
     cluster: Cluster, tmp_path: Path, name: str, is_kernels: bool
 ) -> None:
     def is_saved() -> bool:
@@ -34,3 +36,12 @@ def test_it_is_taken_from_there(
         float(job.launch(lambda: 1 / 0, reduce="sum") if is_kernels else 1 / 0)
     assert shown(tmp_path / name) == [[1, 2]]
     assert not [*workspace.glob("export-*")]
+
+
+def test_a_finishing_job_waits_for_room(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    with stencil.Job(reference=True) as job:
+        output = job.output(tmp_path / "out", pair(job))
+        output._publisher.stop()  # It might meet the full disk first.
+        output.write()
+        due = fail_once(monkeypatch, "replace", "out/zarr.json", errno.ENOSPC)
+    assert not due and shown(tmp_path / "out") == [[1, 2]]

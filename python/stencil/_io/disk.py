@@ -35,14 +35,19 @@ def replace_file(path: Path, content: bytes, draft: Path) -> None:
     sync(path.parent)
 
 
+def is_full(error: BaseException) -> bool:
+    """Whether it, or the error that it explains, is that of a full disk."""
+    return any(getattr(it, "errno", None) in FULL for it in (error, error.__context__))
+
+
 def until_there_is_room(write: Callable[[], None]) -> None:
     """Calls `write`, and for some time again while its disk is full."""
     deadline_s = time.monotonic() + FULL_PATIENCE_S
     while True:
         try:
             return write()
-        except OSError as error:
-            if error.errno not in FULL or time.monotonic() > deadline_s:
+        except Exception as error:
+            if not is_full(error) or time.monotonic() > deadline_s:
                 raise
         time.sleep(0.5)
 

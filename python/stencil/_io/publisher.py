@@ -8,7 +8,7 @@ from collections import deque
 from typing import NamedTuple
 
 from stencil import _native
-from stencil._io.disk import FULL, FULL_PATIENCE_S
+from stencil._io.disk import FULL_PATIENCE_S, is_full
 from stencil._io.store import Store
 from stencil._io.workspace import DRAFT
 from stencil.errors import Error
@@ -64,8 +64,7 @@ class Publisher(threading.Thread):
                 self.publish()
                 self.trouble, succeeded_s = None, time.monotonic()
             except Error as error:
-                is_full = getattr(error.__context__, "errno", None) in FULL
-                if not is_full or time.monotonic() - succeeded_s > FULL_PATIENCE_S:
+                if not is_full(error) or time.monotonic() - succeeded_s > FULL_PATIENCE_S:
                     self.trouble = error
 
     def stop(self) -> None:
