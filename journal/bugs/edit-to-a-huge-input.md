@@ -6,7 +6,7 @@
 
 **Cause.** Beyond 256 MiB it was known by its size and time.
 
-**Fix.** The driver digests a mapped file whole, whatever its size, and again whenever its inode has changed.
+**Fix.** The driver digests a mapped file whole, whatever its size, and again whenever its inode has changed. The job notes the digest beside its record. Adding it to the kernel's fingerprint, as the first version did, refused the running jobs of 9819ecfa.
 
 **Cost.** One reading of the file in each driver.
 

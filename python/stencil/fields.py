@@ -185,7 +185,7 @@ class TiledField(Field):
                 alignment = grid._axes.align(labels, dims, f"the array for `{self.name}`")
                 values, dims = alignment.take(unmasked(values, f"`{self.name}`")), alignment.dims
             array = contents(self.name, self.dtype, values, self.shape)
-            tables.assume_in_order(grid._axes, values, dims, f"the table for `{self.name}`")
+            tables.check_order(grid._axes, values, dims, f"the table for `{self.name}`")
             self._job._native.upload(self._handle, self._pieces(array))
         self._note_upload(
             map(np.ascontiguousarray, [array if any(array.strides) else array.flat[:1]])

@@ -239,7 +239,7 @@ class Grid(Topology, GridCore):
                     list(alignment.dims),
                 )
             if initial is not None and np.ndim(initial) > 0:
-                tables.assume_in_order(self._axes, initial, tuple(dims), f"the table for `{name}`")
+                tables.check_order(self._axes, initial, tuple(dims), f"the table for `{name}`")
                 initial = unmasked(initial, f"`{name}`")
                 dtype = dtype or initial.dtype
                 extra = extra or [n for axis, n in enumerate(initial.shape) if axis not in split]

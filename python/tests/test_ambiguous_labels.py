@@ -67,3 +67,18 @@ def test_a_first_mean_does_not_begin_before_its_run(tmp_path: Path) -> None:
     with pytest.raises(stencil.BadInput, match="began at about 31"):
         bounds(path, 31, None)
     assert bounds(path, 31, 31) == [[31, 59], [59, 90]]
+
+
+def test_a_first_mean_may_have_one_sample_fewer(tmp_path: Path) -> None:
+    attrs = {"time": {"units": "days since 2001-01-01"}}
+    with stencil.Job(reference=True) as job:
+        output = job.output(
+            tmp_path / "u.nc", job.grid((1,), (1,)).field("u"), mean=True, attrs=attrs
+        )
+        for day in range(1, 21):
+            if day % 4 == 0:
+                output.sample()
+            if day % 10 == 0:
+                output.write(day)
+    found = xr.load_dataset(tmp_path / "u.nc", decode_times=False).time_bounds
+    assert found.values.tolist() == [[0, 10], [10, 20]]

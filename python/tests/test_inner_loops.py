@@ -57,3 +57,14 @@ def test_a_variable_number_of_sweeps(job: stencil.Job) -> None:
 def test_only_a_loop_that_may_skip_leaves_a_variable_live(loop: str, may_skip: bool) -> None:
     body = ast.parse(f"{loop}\nprint(x)").body
     assert ("x" in Liveness(body).before[body[0]]) == may_skip
+
+
+@pytest.mark.xfail(strict=True, raises=stencil.BadInput, reason="its items are not worked out")
+def test_sweeps_that_an_iterator_gives() -> None:
+    with stencil.Job(reference=True) as job:
+        u = job.grid((4,), tiles=(2,)).field("u", 64.0)
+        with job.repeat(max_rounds=20) as loop:
+            for _ in zip("ab", "cd", strict=True):
+                top = job.launch(halve, stencil.write(u), reduce="max")
+            loop.break_if(top < 2)
+        assert u.fetch().max() == 1

@@ -34,10 +34,12 @@ def test_a_table_in_another_order_is_refused(job: stencil.Job, wrong: pd.DataFra
         np.testing.assert_array_equal(u.fetch(), sound)
 
 
-def test_a_later_array_is_put_in_a_tables_order(job: stencil.Job) -> None:
+def test_a_table_teaches_its_grid_nothing(job: stencil.Job) -> None:
     grid = job.grid((3, 3), (1, 1))
-    u, v = grid.field("u", TABLE.iloc[::-1]), grid.field("v", xr.DataArray(TABLE))
-    np.testing.assert_array_equal(u.fetch(), v.fetch())
+    grid.field("u", TABLE.iloc[::-1]).upload(TABLE)
+    v = grid.field("v", xr.DataArray(TABLE))
+    np.testing.assert_array_equal(v.fetch(), TABLE)
+    v.upload(TABLE.set_axis(["b", None, "a"]))
 
 
 def test_pieces_in_other_orders_are_refused(job: stencil.Job) -> None:

@@ -28,7 +28,9 @@ class FirstMean:
             return False
         end, count, weight = self._first
         shares = count / self._count, weight / self._weight if self._weight else float("nan")
-        if all(0 < _PACE_RATIO_MAX * it * (time - end) < end for it in shares):
+        # The periods of samples and records need not fit, so the first may have one fewer.
+        slack = _PACE_RATIO_MAX * (count + 1) / count
+        if all(0 < slack * it * (time - end) < end for it in shares):
             raise BadInput(
                 f"the first mean in {self._path} begins at 0 by default, but at the pace of the "
                 f"second its samples began at about {end - shares[1] * (time - end):.6g}; give "

@@ -18,15 +18,13 @@ from stencil.errors import BadInput
 _REMEDY = "or go by position with np.asarray"
 
 
-def assume_in_order(axes: Axes, values: Any, dims: tuple[str, ...], what: str) -> None:
-    """Fails, now or once the grid knows its coordinates, if a table is flipped or transposed."""
-    if not _is_table(values) or values.ndim < axes.count or not (labels := _labels(values)):
+def check_order(axes: Axes, values: Any, dims: tuple[str, ...], what: str) -> None:
+    """Fails if a table is flipped or transposed against the coordinates that the grid has."""
+    if not _is_table(values) or not axes.dims or values.ndim < axes.count:
         return
-    if labels.coords:
-        try:
-            axes.assume(Assumption(labels, what, dims))
-        except BadInput as error:
-            raise BadInput(f"{what} does not match: {error}, {_REMEDY}") from None
+    labels = _labels(values)
+    if labels and labels.coords and (why := axes._objection(Assumption(labels, what, dims))):
+        raise BadInput(f"{what} does not match: {why}, {_REMEDY}")
 
 
 def rows(pieces: Any, partitions: list[int], name: str) -> Any:
@@ -75,6 +73,8 @@ def _labels(values: Any) -> Labels | None:
 
 def _is_meant(index: Any) -> bool:
     """Whether it is more than the numbers that pandas gives rows, which sorting shuffles."""
+    if index.nlevels > 1 or index.hasnans:
+        return False
     if index.inferred_type == "integer" and index.name is None:
         return bool(index.min() != 0 or index.max() != len(index) - 1)
     return index.inferred_type in ("integer", "floating", "string", "datetime64")

@@ -55,7 +55,9 @@ class Arrays:
         if path := mapped.file_of(base, self._guards):
             place = vars(base)["offset"], base.nbytes, restoring.version_of_mapped(path)
             parts = _view(array, Call((restoring.mapped, (path, *place))), base)
-            return parts, repr((place, parts[1][1:])).encode() + contents.of_mapped(path)
+            if digest := contents.of_mapped(path):
+                self._reach.huge_files[f"{path} ({place[2].decode()})"] = digest.hex()
+            return parts, repr((place, parts[1][1:])).encode()
         if base.base is None and not base.flags.owndata and (held := fortran.holder(base)):
             whole = Call((getattr, (self._tie(*held), "array")))
             return _view(array, whole, held[2]), contents.digest(array)

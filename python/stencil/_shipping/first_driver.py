@@ -85,6 +85,11 @@ class FirstDriver:
         needed = secrets & spelled, secrets - tokens
         return Environment(values, differing, (*sys.argv,), self._other_folder(), *needed)
 
+    def require_contents(self, file: str, digest: str) -> None:
+        """Refuses this driver if a mapped file has been edited, and has kept its size and time."""
+        if self._noted({file: digest})[file] != digest:
+            self._refuse(f"the mapped file {file} has other contents; put those back. {_ANOTHER}")
+
     def time_zone(self) -> bytes:
         """That of the first driver's machine, as a value of `TZ`."""
         fact = "its time zone"

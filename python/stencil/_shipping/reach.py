@@ -20,6 +20,8 @@ class Reach:
     """What the kernel's code can name. It grows as more code is found, until it is complete."""
 
     words: set[str] = field(default_factory=lambda: set(_PROTOCOLS))
+    huge_files: dict[str, str] = field(default_factory=dict)
+    """The digest of each huge mapped file, by its path, size and time."""
     shared_bases: set[int] = field(default_factory=set)
     """The ids of arrays that are reached through several views, which must stay aliases."""
     over_scratch: set[int] = field(default_factory=set)

@@ -51,6 +51,7 @@ class Around(NamedTuple):
     packages: frozenset[str]
     is_exact: bool
     """Whether the kernel may run on any machine."""
+    huge_files: tuple[tuple[str, str], ...] = ()
 
 
 def read(kernel: object, pickler: Pickler, words: Collection[str], ship: Ship) -> Around:
@@ -82,7 +83,17 @@ def read(kernel: object, pickler: Pickler, words: Collection[str], ship: Ship) -
     shells = (name for it in strings for name in re.findall(r"\$\{?(\w+)", it))
     names = [*shells, *(strings if "environ" in words else ())]
     spelled = frozenset(it.encode() for it in names if it.isidentifier())
-    return Around(extensions, stamps, marks, sent, frozenset(words), spelled, packages, is_exact)
+    return Around(
+        extensions,
+        stamps,
+        marks,
+        sent,
+        frozenset(words),
+        spelled,
+        packages,
+        is_exact,
+        (*pickler.reach.huge_files.items(),),
+    )
 
 
 def _is_stencils(kernel: Any) -> bool:
@@ -119,6 +130,8 @@ class Surroundings:
         self._first = FirstDriver(job)
         self._first.note_if_submitted()
         self._first.note_logged_places()
+        self._digests: dict[str, str] = {}
+        """The first of each huge file, which the script itself may go on to change."""
         self._identities: dict[object, tuple[bytes, list[Package]]] = {}
 
     def describe(self, around: Around) -> tuple[bytes, Fingerprint]:
@@ -132,6 +145,8 @@ class Surroundings:
             facts = platform.facts().items()
             self._first.require({k: it for k, it in facts if may_choose or k != platform.PROCESSOR})
             identity, releases = self._identity(around.packages)
+        for file, digest in around.huge_files:
+            self._first.require_contents(file, self._digests.setdefault(file, digest))
         named = {os.fsencode(word) for word in around.words}
         wanted = () if around.words.isdisjoint(("environ", "environb", "getenv")) else named
         environment = self._first.environment(named.__contains__, wanted, around.spelled)
