@@ -4,6 +4,7 @@
 //! format. To rename one in the code, keep the old name with `#[serde(rename)]`. It uses only plain
 //! numbers and strings, so that no change to the model's types can reach the format.
 
+mod results;
 mod topologies;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ use stencil_model::{
     Schema, Structure, Tile, Tiled, Topology, TopologyId,
 };
 
+pub use results::{ExportedResult, Maker};
 pub use topologies::{
     Pairing, TopologyDescription, TopologyNote, carrier_of, foreign_note, set_up_notes,
 };

@@ -8,6 +8,7 @@ mod cluster;
 mod command;
 mod convert;
 mod export;
+mod exported_results;
 mod fence;
 mod files;
 mod guards;
