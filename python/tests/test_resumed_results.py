@@ -124,3 +124,11 @@ def test_a_later_version_is_not_read(run: Run, cluster: Cluster, tmp_path: Path,
     move_on(cluster, tmp_path, lambda: run(LATER[case] | {"body": "pass"}, "die4", code=9))
     errors = run(LATER[case], code=1 if "kernel" in case else 3)[1]
     assert "log`, which " + ("holds some lines twice" if "log" in case else "tasks wrote") in errors
+
+
+@pytest.mark.parametrize("run", ["stencil.State()"], indirect=True)
+def test_a_set_up_may_cut_a_log_back(run: Run, cluster: Cluster, tmp_path: Path) -> None:
+    run(LOG, "die2", code=9)
+    move_on(cluster, tmp_path, lambda: run(LOG, "die4", code=9))
+    cuts = {"set_up": "Path('log').write_text(Path('log').read_text()[:4])"}
+    assert run(LOG | cuts)[0] == "0 1 2 3 4 5"

@@ -28,6 +28,9 @@ pub struct ExportedResults {
     /// Tells this export's mirrors from others.
     mark: u64,
     mirrors: BTreeSet<PathBuf>,
+    /// The results that this process has read, and those that it has set aside.
+    read: BTreeSet<String>,
+    cleared: BTreeSet<PathBuf>,
 }
 
 impl ExportedResults {
@@ -60,9 +63,14 @@ impl ExportedResults {
     /// Keeps what this use would destroy. Returns false if the use may not be made.
     pub fn before_use(&mut self, path: &str, access: FileAccess) -> bool {
         let is_rewritten = access == FileAccess::Replace;
+        if access == FileAccess::Read && self.makers.contains_key(path) {
+            self.read.insert(path.into());
+        }
         let is_file = || Path::new(path).symlink_metadata().is_ok_and(|it| !it.is_dir());
         match self.maker_of(path).filter(|_| access >= FileAccess::Replace && is_file()) {
             None => true,
+            // It knows what the file holds, as when it cuts a log back to the export.
+            Some(_) if is_rewritten && self.read.contains(path) => true,
             // The script may keep it open, and would go on adding to a file with no name.
             Some(Maker::DriversLog) => !is_rewritten,
             // It may as well be one of the set-up's own files.
@@ -81,6 +89,8 @@ impl ExportedResults {
                 let maker = self.maker_of(&path.to_string_lossy());
                 if maker.is_some_and(|it| is_set_ups(&path, it)) {
                     _ = fs::remove_file(link);
+                } else if path.exists() && !self.cleared.contains(&path) {
+                    // Somebody has written it since an earlier resume was killed, so both stay.
                 } else if (maker == Some(Maker::Output)) == of_outputs {
                     due.insert(path.to_string_lossy().into(), link);
                 }
@@ -110,6 +120,7 @@ impl ExportedResults {
         let link = mirror.join(path.trim_start_matches('/'));
         DirBuilder::new().recursive(true).mode(0o700).create(link.parent().unwrap_or(&mirror))?;
         self.mirrors.insert(mirror);
+        self.cleared.insert(path.into());
         // One that is there already holds the exported version.
         if link.symlink_metadata().is_err() {
             fs::hard_link(path, link)?;

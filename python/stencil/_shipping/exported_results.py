@@ -5,6 +5,7 @@ They have been kept aside meanwhile (`crates/python/src/exported_results.rs`).
 
 import atexit
 import os
+import sys
 from contextlib import suppress
 from pathlib import Path
 
@@ -36,6 +37,9 @@ def end_set_up(job: _native.Job, is_over: bool = True) -> None:
     _put_back(due)
     for path in due:
         files.note_change(path, "replace")
+    if due:
+        what = f"`{min(due)}`" + (" and others" if len(due) > 1 else "")
+        print(f"note: the exported job's results are back in {what}", file=sys.stderr)
     job.follow_exported_results()
     if is_over:
         files._files.forget_exported_results()
