@@ -42,7 +42,7 @@ KEPT = {
     "header": LOG | {"set_up": "os.system('echo \\\\# >log')"},
     "records": {
         "declared": "Path('series').write_text('-' * 6)",
-        "kernel": "os.pwrite(it := os.open('series', os.O_WRONLY), b'%d' % step, step); os.close(it)",
+        "kernel": "os.pwrite(f := os.open('series', os.O_WRONLY), b'%d' % step, step); os.close(f)",
         "answer": "*Path('series').read_text()",
     },
     **{
@@ -50,7 +50,7 @@ KEPT = {
             "set_up": CLEAR,
             "declared": f"output = job.output('out/{name}', u)",
             "body": "output.write(step)",
-            "answer": f"*output.flush() or xarray.load_dataset('out/{name}').time.values.astype(int)",
+            "answer": f"*output.flush() or xarray.load_dataset('out/{name}').time.data.astype(int)",
         }
         for name in ("u.zarr", "u.nc")
     },

@@ -20,9 +20,9 @@ def before_output() -> None:
 
 def before_launch(job: _native.Job) -> None:
     """With no state, the set-up lasts for as much of the first iteration as is repeated."""
-    if files._files.has_exported_results and not job.is_before_exported_loop():
-        if exported := job.exported():
-            end_set_up(job, is_over=not (exported[1] > job.iteration() == 0))
+    is_due = files._files.has_exported_results and not job.is_before_exported_loop()
+    if is_due and (exported := job.exported()):
+        end_set_up(job, is_over=not (exported[1] > job.iteration() == 0))
 
 
 def end_set_up(job: _native.Job, is_over: bool = True) -> None:
@@ -45,8 +45,8 @@ def end_set_up(job: _native.Job, is_over: bool = True) -> None:
         files._files.forget_exported_results()
     if kept_open:
         job.refuse(
-            f"the script has begun `{min(kept_open)}` anew and keeps it open, but that holds results "
-            'from before the export. They are back in it. Open it with mode "a"'
+            f"the script has begun `{min(kept_open)}` anew and keeps it open, but that holds "
+            'results from before the export. They are back in it. Open it with mode "a"'
         )
 
 
