@@ -170,9 +170,17 @@ def test_no_planted_secret_can_be_read(shared: Path, kind: str) -> None:
     assert not any(stored(ann.lab / f"c{it}").count(dummy.encode()) for it in range(3))
 
 
-@pytest.mark.parametrize("umask", [0o022, 0o077], ids=oct)
-def test_results_follow_the_umask_on_nodes_of_another_account(shared: Path, umask: int) -> None:
-    ann, nodes, eve = Account(shared, 47301, umask), Account(shared, 47302), Account(shared, 47303)
+@pytest.mark.parametrize(
+    ("umask", "of_nodes"), [(0o022, 0o022), (0o077, 0o022), (0o027, 0o077)], ids=oct
+)
+def test_results_follow_the_umask_on_nodes_of_another_account(
+    shared: Path, umask: int, of_nodes: int
+) -> None:
+    ann, nodes, eve = (
+        Account(shared, 47301, umask),
+        Account(shared, 47302, of_nodes),
+        Account(shared, 47303),
+    )
     for folder in (out := shared / "out"), out / "private":
         ann.make_folder(folder, 0o777)
     with nodes.cluster():

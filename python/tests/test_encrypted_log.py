@@ -87,3 +87,11 @@ def test_a_log_under_another_key_is_not_taken_for_a_damaged_one(tmp_path: Path) 
     file.write_text(json.dumps(json.loads(file.read_text()) | {"log_key": [0] * 32}))
     assert "use that cluster's access file" in cluster.run("up", code=2)[1]
     assert not [*cluster.folder.glob("c?/log.damaged-*")]
+
+
+def test_a_copy_that_fails_leaves_the_folder_to_the_earlier_release(tmp_path: Path) -> None:
+    shutil.unpack_archive(HERE / "clusters/2c8e4fa.tar.xz", tmp_path)
+    (tmp_path / "lab/c0/log/log.redb.encrypted").mkdir()
+    before = (marker := tmp_path / "lab/c0/log/format").read_text()
+    assert "a second copy of the log" in run("up", "--cluster", tmp_path / "lab", code=2)[1]
+    assert marker.read_text() == before

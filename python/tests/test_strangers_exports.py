@@ -70,6 +70,7 @@ def later():
         array.array("d", [1]), decimal.Decimal(1), fractions.Fraction(1, 3), pathlib.Path("a"),
         re.compile("a"), uuid.UUID(int=1), types.SimpleNamespace(a=1j), iter([1]),
         Tide(1), Tide(2).rise, Tide.Phase.EBB, Pair(1, 2), functools.partial(scheme, 1),
+        np.linalg.eigh(np.eye(2)),
         operator.add, range(2), math.sin, pd.Series([1]), ValueError("a"), textwrap.TextWrapper(),
     ]
 show = lambda it: re.sub("0x[0-9a-fA-F]+", "", repr(it))

@@ -55,12 +55,15 @@ pub fn adopted() -> Option<Umask> {
     ADOPTED.lock().ok()?.clone()
 }
 
-/// Shuts others out of a file of ours as that user's umask would, where a mode alone would shut out
-/// the user too. Returns whether it did. A file system with no access lists leaves it as it was.
+/// Lets that user into a file of ours, and shuts others out as the user's umask would, where no mode
+/// does both. Returns whether it did. A file system with no access lists leaves it as it was.
 pub fn hand_over(path: &Path, umask: Option<&Umask>) -> bool {
-    let Some(user) = umask.filter(|it| it.bits & 0o007 & !on_behalf_of(umask) != 0) else {
+    let Some(user) = umask.filter(|it| it.user != geteuid().as_raw()) else { return false };
+    let reading = if user.groups.contains(&getegid().as_raw()) { 0o040 } else { 0o004 };
+    let bits = on_behalf_of(umask);
+    if bits & reading == 0 && user.bits & 0o007 & !bits == 0 {
         return false;
-    };
+    }
     let own = path.symlink_metadata().ok().filter(|it| it.uid() == geteuid().as_raw());
     own.is_some_and(|it| {
         access_lists::admit(path, user.user, it.mode() >> 6 & 7, user.bits).is_ok()

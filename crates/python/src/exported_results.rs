@@ -15,8 +15,7 @@ use stencil_client::protocol::client::{ResultKind, Results, folders_above};
 use stencil_client::protocol::export::Maker;
 use stencil_model::files::Version;
 use stencil_model::folder_of;
-
-use crate::files::TOOLS;
+use stencil_paths::{Access, Versions};
 
 const WORKSPACE: &str = "/time/.job-";
 
@@ -137,7 +136,7 @@ impl ExportedResults {
 fn is_set_ups(path: &Path, maker: Maker) -> bool {
     match maker {
         Maker::Tasks { version: version @ Some(Version::Contents { .. }), .. } => {
-            (TOOLS.version)(&path.to_string_lossy()) == version
+            Some(Versions::default().of(path, Access::Read)) == version
         }
         _ => maker == Maker::Crowd && path.exists(),
     }

@@ -59,9 +59,9 @@ _NAMES = {
 _BASES = {
     "builtins": "BaseException",
     "cftime": "datetime",
-    "numpy": "ABCPolyBase BitGenerator dtype generic",
+    "numpy": "ABCPolyBase BitGenerator dtype generic tuple",
     "pandas": "BaseOffset ExtensionArray ExtensionDtype Index",
-    "scipy": "OptimizeResult _spbase",
+    "scipy": "OptimizeResult _spbase tuple",
     "stencil": "tuple",
 }
 """The package's own subclasses of these are data too."""

@@ -11,7 +11,9 @@ use stencil_paths::{access_lists, umask};
 
 /// Makes an export's own folder for that user.
 pub(super) fn make_own_folder(folder: &Path, user: Option<&Umask>) -> io::Result<()> {
+    let around = Vec::from_iter(folder.ancestors().skip(1).take_while(|it| !it.exists()));
     make_folders(folder, Some(umask::on_behalf_of(user)))?;
+    around.into_iter().for_each(|it| _ = umask::hand_over(it, user));
     if umask::hand_over(folder, user) { access_lists::pass_on(folder) } else { Ok(()) }
 }
 

@@ -169,13 +169,18 @@ impl Disk {
         Ok(contents)
     }
 
-    /// Replaces the log of an earlier release with an encrypted one. That is a new file, since the
-    /// free pages of the old one hold entries too.
-    pub fn encrypt_earlier(&mut self, dir: &Path) -> io::Result<()> {
+    /// Makes an encrypted copy of an earlier release's log, whose free pages hold entries too.
+    pub fn copy_earlier(&self, dir: &Path) -> io::Result<Option<Database>> {
         let path = dir.join(ENCRYPTED_COPY);
         let copy = self.encrypted_copy(&path).inspect_err(|_| drop(std::fs::remove_file(&path)));
-        if let Some(copy) = copy.map_err(io::Error::other)? {
-            std::fs::rename(path, dir.join(LOG_FILE))?;
+        let why = "an upgrade needs room for a second copy of the log";
+        copy.map_err(|error| io::Error::other(format!("{error}; {why}")))
+    }
+
+    /// Lets such a copy take the log's place.
+    pub fn adopt(&mut self, copy: Option<Database>, dir: &Path) -> io::Result<()> {
+        if let Some(copy) = copy {
+            std::fs::rename(dir.join(ENCRYPTED_COPY), dir.join(LOG_FILE))?;
             sync_folder(dir)?;
             self.database = copy;
         }

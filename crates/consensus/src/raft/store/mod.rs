@@ -35,8 +35,10 @@ pub(crate) fn open(
     if contents.identity.is_none() && covered.is_some() {
         return Err(folder::damaged(dir, "there is a snapshot but no log"));
     }
+    // If there is no room for this, the earlier release can still use the folder.
+    let copy = disk.copy_earlier(dir).map_err(|error| folder::io_error(dir, error))?;
     folder::upgrade(dir, access, address)?;
-    let encrypted = disk.encrypt_earlier(dir).and_then(|()| snapshots.encrypt_earlier());
+    let encrypted = disk.adopt(copy, dir).and_then(|()| snapshots.encrypt_earlier());
     encrypted.map_err(|error| folder::io_error(dir, error))?;
     let log = LogStore::start(disk, contents).map_err(|error| folder::io_error(dir, error))?;
     Ok((log, Arc::new(snapshots)))
