@@ -632,3 +632,8 @@ So a case that a file says remains may have ended, and a script that it names in
 - [A twin leaked a descriptor in every task](twin-leaks-a-first-calls-file.md)
 - [A twin read on in an open unit](twin-reads-on-in-a-unit.md)
 - [A long string constant hung `stencil.build`](long-string-hangs-a-build.md)
+- [Nodes of another account under umask 077 made results that their user could not read](private-nodes-lock-the-user-out.md)
+- [After a resume, logs that held steps twice were read](resume-reads-a-log-with-repeats.md)
+- [A resumed driver read a later version of a task's file](resume-reads-a-tasks-later-file.md)
+- [A resumed set-up wiped what was written before the export](resumed-set-up-wipes-results.md)
+- [An upgrade with no room for a second log shut the earlier release out](upgrade-with-no-room-for-a-log.md)

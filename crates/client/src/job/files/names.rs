@@ -14,13 +14,13 @@ use super::marks::{Stores, place_of_mark};
 /// A longer list takes the place of the one before it.
 const LIST_BYTES_MAX: u64 = 2 << 20;
 
-type Entry = [u8; 8];
+type DeedBytes = [u8; 8];
 
 /// The entries that each list had when this driver first asked.
 #[derive(Debug, Default)]
-pub(super) struct Names(BTreeMap<PathBuf, BTreeSet<Entry>>);
+pub(super) struct Names(BTreeMap<PathBuf, BTreeSet<DeedBytes>>);
 
-fn entry(path: &str, is_made: bool, moment: u64) -> Entry {
+fn entry(path: &str, is_made: bool, moment: u64) -> DeedBytes {
     xxh3_64(format!("{moment} {is_made} {path}").as_bytes()).to_le_bytes()
 }
 
