@@ -37,7 +37,7 @@ Of two unattended groups, a node [yields to the older](bugs/mistaken-log-stops-t
 
 ## What remains
 
-- Controllers on empty folders that hear from no node begin a log, since a new cluster looks the same. They [accept nothing](confirming-with-a-witness.md) until a node has recorded it.
+- Controllers on empty folders that hear only from new nodes begin a log, since [a new cluster looks the same](confirming-with-a-witness.md#what-remains).
 - Most controllers of a given-up log, with their witnesses, lead while they are cut off from the whole recovered cluster. To them that is the loss of a minority, which they must survive.
 - A recovered log that knows a job deletes the lost history's packs of that job once it begins a checkpoint of its own.
 

@@ -11,4 +11,4 @@ A trusted controller gives the nodes 1.5 s, and [leads only once one has recorde
 
 **Cost.** A recovery from a log that lags, or in favour of one that was given up, needs the option. So do the testers' scripts that set up such a recovery.
 
-**Test.** The last two in `cli/tests/cluster/lost_commits.rs`.
+**Test.** `a_trusted_old_folder_*` and `a_recovery_loses_no_commit_*` in `cli/tests/cluster/lost_commits.rs`.

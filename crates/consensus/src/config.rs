@@ -24,6 +24,8 @@ pub struct Config {
     pub only_joins: bool,
     /// Whether to found a cluster, if all members are blank, although nodes may know of another log.
     pub starts_afresh: bool,
+    /// Whether it otherwise founds one only once a node is up, which could have known of another log.
+    pub awaits_node: bool,
     /// The cluster's credentials.
     pub access: Access,
     /// How quickly a silent leader is replaced.
@@ -43,6 +45,7 @@ impl Config {
             controllers,
             only_joins,
             starts_afresh: false,
+            awaits_node: false,
             access,
             timing,
             compaction,

@@ -62,6 +62,11 @@ pub struct RunId(pub u64);
 pub struct WitnessId(pub u64);
 
 impl WitnessId {
+    /// Whether this is that witness, or a copy of it, on a machine of any name.
+    pub(crate) fn has_file_of(self, other: Self) -> bool {
+        self.0 >> 32 == other.0 >> 32
+    }
+
     /// The id under which this file counts on `machine`. Copies of one file, as in a machine image,
     /// must not answer for each other. Doing this twice changes nothing more.
     pub(crate) fn on(self, machine: &str) -> Self {

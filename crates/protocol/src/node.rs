@@ -35,6 +35,8 @@ pub enum FromNode {
     NotStored(PackId, String),
     /// The driver that it ran for this job ended.
     DriverEnded(JobId, DriverEnd),
+    /// The last run of this job's driver here exited with 0. A leader may have died before it logged that.
+    DriverSucceeded(JobId),
     /// Lines that a process printed, numbered for [`ToNode::PrintsTaken`]. A flood is cut short, and
     /// only the node's files have it all.
     Printed(u64, Printer, String),

@@ -94,6 +94,16 @@ impl Inventory {
             && manifest.saved_packs().flat_map(|pack| manifest.holders(pack)).any(is_unmet)
     }
 
+    /// Whether a new leader awaits a holder that is away. It may not know that machine's domain, but the
+    /// saved checkpoint, which has these `risks`, survives a loss that would take all the others.
+    pub fn awaits_holder(&self, manifest: &Manifest, risks: &BTreeSet<CorrelatedLoss>) -> bool {
+        let domains = self.machines.values().map(|it| &it.domain);
+        let is_away = |name| !self.machines.contains_key(name) && !self.drained.contains(name);
+        self.now_ms < PATIENCE_MS
+            && CorrelatedLoss::taking_all(domains).any(|it| !risks.contains(&it))
+            && manifest.saved_packs().flat_map(|pack| manifest.holders(pack)).any(is_away)
+    }
+
     /// The connected machines that are awaited, and the domains of all machines that count.
     pub(super) fn review_awaited(&mut self) -> (BTreeSet<MachineName>, Vec<&FailureDomain>) {
         self.departures.retain(|_, it| self.now_ms < it.steady_at_ms);

@@ -42,11 +42,15 @@ fn start_witnessed(site: &Site) -> [Background; 2] {
 fn with_an_old_folder() -> Site {
     let site = Site::new(1);
     drop(start_witnessed(&site));
+    copy_and_submit(&site);
+    site
+}
+
+fn copy_and_submit(site: &Site) {
     let copied = Command::new("cp").arg("-a").args(["c", "old"].map(|it| site.path(it))).status();
     assert!(copied.unwrap().success());
-    let _roles = start_witnessed(&site);
-    json_lines(&mut submit(&site));
-    site
+    let _roles = start_witnessed(site);
+    json_lines(&mut submit(site));
 }
 
 #[test]
@@ -54,6 +58,8 @@ fn a_new_controller_leads_and_accepts_requests_only_while_a_node_is_up() {
     let site = Site::new(1);
     let _controller = site.start("controller --data c");
     waits(&site, "waiting for any node");
+    let log = std::fs::read_to_string(site.path("c/logs/controller.log")).unwrap();
+    assert!(!log.contains("founding the cluster"), "{log}");
     let node = site.start(NODE);
     eventually("it leads", || !status(&site)["leader"].is_null());
     drop(node);
@@ -106,4 +112,38 @@ fn a_recovery_loses_no_commit_unless_that_is_accepted() {
     let _controller = site.start("controller --data old");
     eventually("the old log leads", || !status(&site)["leader"].is_null());
     assert_eq!(status(&site)["jobs"], json!([]));
+}
+
+#[test]
+fn a_driver_waits_for_a_node_and_a_restart_makes_do_with_a_renamed_witness() {
+    let site = Site::new(1);
+    let [controller, node] = start_witnessed(&site);
+    drop((controller, node));
+    let _controller = site.start("controller --data c");
+    let node = site.start("node --data n --machine renamed --workers 0");
+    eventually("it leads", || !status(&site)["leader"].is_null());
+    drop(node);
+    eventually("it misses the node", || status(&site)["waiting"] != json!([]));
+
+    let file = std::fs::File::create(site.path("said")).unwrap();
+    let driver =
+        Background::start(Lab(&site.path("cluster")).command(crate::SHORT_JOB).stderr(file));
+    let said = || std::fs::read_to_string(site.path("said")).unwrap();
+    eventually("the driver says why it waits", || said().contains("no node is up"));
+    let _node = site.start("node --data n --machine renamed --workers 1 --cores 1");
+    assert_eq!(driver.digest(), reference(crate::SHORT_JOB));
+}
+
+#[test]
+fn a_recovery_from_a_log_that_lists_no_witness_still_asks_a_node() {
+    let site = Site::new(1);
+    let controller = site.start("controller --data c --start-afresh");
+    waits(&site, "waiting for any node");
+    drop(controller);
+    copy_and_submit(&site);
+    json_lines(&mut site.command("recover --json --data old"));
+    let _controller = site.start("controller --data old");
+    waits(&site, "waiting for any node");
+    let _node = site.start(NODE);
+    waits(&site, "would lose commits");
 }

@@ -111,6 +111,7 @@ impl Controllers {
         let search = Search { controllers: self, request, turn: Semaphore::new(1), tally };
         let (mut dialled, mut attempts) = (BTreeSet::new(), FuturesUnordered::new());
         let mut deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        let mut has_said_why = false;
         while !search.turn.is_closed() || search.tally.lock().in_flight > 0 {
             for address in self.addresses().into_iter().filter(|to| dialled.insert(to.clone())) {
                 let first = Target { address, pause: Duration::ZERO, connect_max: CONNECT_MIN };
@@ -126,6 +127,15 @@ impl Controllers {
                 Some(Ok(answer)) => return Ok(answer),
                 Some(Err(again)) => attempts.push(search.attempt(again)),
                 None if search.turn.is_closed() => break,
+                // Its job would wait for workers in any case.
+                None if matches!(search.request, Request::Open(..))
+                    && let Some(why) = search.take_lack_of_nodes() =>
+                {
+                    if !std::mem::replace(&mut has_said_why, true) {
+                        eprintln!("the job waits, since {why}");
+                    }
+                    deadline = Some(Instant::now() + STEP_MAX.max(timeout.unwrap_or_default()));
+                }
                 None => {
                     search.turn.close();
                     deadline = Some(Instant::now() + GRACE);
@@ -205,6 +215,10 @@ impl Search<'_> {
             }
         }
         None
+    }
+
+    fn take_lack_of_nodes(&self) -> Option<Refusal> {
+        self.tally.lock().refusal.take_if(|it| *it == Refusal::NoNode)
     }
 
     fn is_out_of_reach(&self, address: &str) -> bool {

@@ -126,7 +126,9 @@ async fn sound_catch_up_point(
         Ok(_)
             if peer_reports.own.group_id.is_some()
                 && !peer_reports.has_checked_majority()
-                && !listed.iter().any(|id| witness_replies.contains_key(id))
+                && !listed
+                    .iter()
+                    .any(|id| witness_replies.keys().any(|it| it.has_file_of(*id)))
                 && let machines = peer_reports.newest().witnesses.absent_machines(|_| false)
                 && !machines.iter().all(|it| pool.is_renewed(it, &listed)) =>
         {
@@ -178,6 +180,12 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
             && !member.witnesses.foundings().is_empty()
         {
             waiting = Some(Waiting::ForEarlierLog(member.witnesses.machines_knowing(|_| true)));
+        } else if waiting == Some(Waiting::ToForm(Vec::new()))
+            && !is_ordered
+            && member.config.awaits_node
+            && member.witnesses.connected_count() == 0
+        {
+            waiting = Some(Waiting::ForAnyNode);
         } else if let Some(founders) = peer_reports.founders() {
             if found::first_group(member, is_ordered).is_some_and(|it| member.adopt(it)) {
                 tracing::info!(?founders, "founding the cluster");

@@ -69,7 +69,9 @@ async fn possible_loss(member: &Member) -> Option<Waiting> {
     }
     let may_know_more =
         !silent.is_empty() && lists.is_write_quorum(|id| !replies.contains_key(&id));
-    may_know_more.then_some(Waiting::ToRuleOutLoss(silent))
+    // A log that lists no witness may have had some since.
+    let has_no_answer = replies.is_empty().then_some(Waiting::ForAnyNode);
+    may_know_more.then_some(Waiting::ToRuleOutLoss(silent)).or(has_no_answer)
 }
 
 /// Acts on the note, if there is one, and returns whether there was. This can safely be repeated

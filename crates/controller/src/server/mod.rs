@@ -133,7 +133,7 @@ pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), Serv
     (config.only_joins, config.starts_afresh) = (only_joins, starts_afresh);
     config.timing.lease = Duration::from_millis(timeouts.leader_lease_ms());
     config.timing.failure = Duration::from_millis(timeouts.failure_ms());
-    config.machine = machine.0;
+    (config.machine, config.awaits_node) = (machine.0, has_witnesses);
     let mut reopened: Option<Instant> = None;
     loop {
         let (log, updates) = thread.handle.spawn(Log::open(config.clone())).await??;

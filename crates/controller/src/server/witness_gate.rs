@@ -25,7 +25,8 @@ impl WitnessGate {
 
     /// Whether this request could only wait here, with its outcome unknown.
     pub fn refuses(&self, request: &Request, log: &Log) -> bool {
-        self.has_witnesses && self.is_leading && request.key().is_some() && !log.has_node()
+        let would_wait = || !log.has_node() || !self.updates.is_empty();
+        self.has_witnesses && self.is_leading && request.key().is_some() && would_wait()
     }
 
     pub fn push(&mut self, update: Update) {

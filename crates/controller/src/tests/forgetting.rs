@@ -168,3 +168,25 @@ fn a_job_whose_last_answer_is_not_stored_frees_its_workers_and_ends_with_its_scr
         assert_eq!(world.job("job").state, wanted);
     }
 }
+
+#[test]
+fn a_script_whose_success_a_dead_leader_missed_is_not_run_again() {
+    let (mut world, spec) = (World::new(3), JobSpec { has_epilogue: true, ..spec("job") });
+    world
+        .order(|key| Request::Submit { key, spec: spec.clone(), driver: Default::default() })
+        .unwrap();
+    world.run(1000);
+    let submission = Some((JobId(0), fixtures::machine_name(0)));
+    let mut driver = Driver::open(&mut world, JobSpec { submission, ..spec }, 6);
+    world.node_says(0, FromNode::DriverSucceeded(JobId(0)));
+    driver.finish(&mut world);
+    assert_eq!(world.job("job").script, Some(ScriptState::Running));
+
+    world.machines[0].drivers.clear();
+    world.fail_over();
+    world.run(20);
+    world.node_says(0, FromNode::DriverSucceeded(JobId(0)));
+    world.run(20_000);
+    assert_eq!(world.job("job").script, Some(ScriptState::Succeeded));
+    assert!(world.machines.iter().all(|it| it.drivers.is_empty()));
+}

@@ -275,7 +275,11 @@ impl Undo {
     pub fn prior(&mut self, path: &Path) -> Option<Prior> {
         let store = self.store_of(path.parent()?)?;
         let Visit { view, has_found_notes, forgotten_since } = *self.visits.get(&store)?;
-        let changed = || path.metadata().ok().filter(|it| it.is_file());
+        // A removal shows only in the time of a folder.
+        let changed = || match path.metadata() {
+            Ok(status) => status.is_file().then_some(status),
+            Err(_) => path.ancestors().find_map(|it| it.metadata().ok()),
+        };
         Some(Prior {
             store_at: store.parent()?.to_string_lossy().len() as u32,
             view: Some(view),

@@ -222,9 +222,12 @@ impl Node {
                         while self.workers.kill(|_| true, actions).is_some() {}
                         self.unsent = [FromNode::Workers(self.workers.list())].into();
                         self.prints.forget();
+                        self.drivers.successes.clear();
                     }
                     actions.extend(self.prints.untaken().map(|lines| Action::Send(call, lines)));
                     actions.extend(self.unsent.drain(..).map(|report| Action::Send(call, report)));
+                    let tell = |job: &JobId| Action::Send(call, FromNode::DriverSucceeded(*job));
+                    actions.extend(self.drivers.successes.iter().map(tell));
                     self.workers.follow(address, actions);
                 }
             }

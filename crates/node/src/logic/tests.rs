@@ -378,3 +378,13 @@ fn a_node_that_is_told_to_stop_waits_for_silent_controllers_but_not_for_stopped_
     let refuse = |node: &mut Node| (0..1000).for_each(|call| node.on_closed(CallId(call)));
     assert!(rig.pass_with(3100, refuse).contains(&Action::Stop));
 }
+
+#[test]
+fn the_next_leader_hears_of_a_drivers_success_too() {
+    let mut rig = Rig::led();
+    rig.node.drivers.start(JobId(1));
+    rig.node.on_driver_ended(JobId(1), DriverEnd::Exited(0, String::new()));
+    rig.hear(1, ToNode::Elected("b:1".into()));
+    let told = rig.hear(1, ToNode::Welcome(Term(6), Timeouts::default()));
+    assert!(told.contains(&Action::Send(CallId(1), FromNode::DriverSucceeded(JobId(1)))));
+}

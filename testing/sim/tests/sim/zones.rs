@@ -86,3 +86,22 @@ fn a_whole_cluster_that_gets_notice_stops_at_once_with_or_without_its_controller
         conclude(world);
     }
 }
+
+#[test]
+fn durable_machines_that_fail_with_the_leader_are_awaited_as_long_as_ever() {
+    let mut world = zoned_ring(0);
+    world.hold(NAME, true);
+    let preemptible = world.taken_by(&CorrelatedLoss::Preemptible);
+    let durable = world.machine_hosts().into_iter().filter(|it| !preemptible.contains(it));
+    for host in Vec::from_iter(durable.chain([leader_host(&world)])) {
+        world.power_cycle(host, 60 * SECOND);
+    }
+    world.run_for(2 * SECOND);
+    let saves =
+        |world: &mut World| world.events(JOB).iter().filter(|it| is_saved(&it.kind)).count();
+    let before = saves(&mut world);
+    world.run_for(15 * SECOND);
+    assert_eq!(saves(&mut world), before);
+    world.run_for(20 * SECOND);
+    assert!(saves(&mut world) > before);
+}

@@ -263,9 +263,14 @@ impl Checkpointer {
             && job.checkpoints.has_replicated()
             && job.history_bytes() <= Demand::HISTORY_BYTES_EARLY;
         let trust_ms = if is_extra { schedule.policy().interval_ms } else { 0 };
+        let awaits_holder = job
+            .checkpoints
+            .risks()
+            .is_some_and(|it| inventory.awaits_holder(&job.checkpoints.manifest, it));
         let safety = match pending.is_provisional {
             _ if !may_save => None,
             true => inventory.provisional_safety(&job.checkpoints.manifest),
+            false if awaits_holder => None,
             false => self.proof.poll(job, trust_ms, inventory, registry, now.ms, out),
         };
         // A long record may take longer to read than any timeout.

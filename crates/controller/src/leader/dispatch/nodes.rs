@@ -60,6 +60,11 @@ impl Leader {
                     led.hosting.on_ended(job, end, &led.driver, registry, now, &mut self.out);
                 }
             }
+            FromNode::DriverSucceeded(id) if let Some(job) = state.job(id) => {
+                if job.drivers.host.as_ref() == Some(&machine) {
+                    self.jobs.touch(id).hosting.on_earlier_success(job, &mut self.out);
+                }
+            }
             FromNode::Printed(number, by, text) => {
                 let (job, source) = match by {
                     Printer::Driver(id) => (state.job(id), None),

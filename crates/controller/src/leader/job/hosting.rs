@@ -219,6 +219,14 @@ impl Hosting {
         self.proposal = out.propose_for_job(job, JobOp::DriverFailed { key, why });
     }
 
+    /// The job's host says that its last run exited with 0, which may be old news.
+    pub fn on_earlier_success(&mut self, job: &Job, out: &mut Output) {
+        if is_in_epilogue(job) && out.is_applied(self.proposal) {
+            self.proposal =
+                out.propose(Op::ScriptEnded { job: job.id, end: ScriptState::Succeeded });
+        }
+    }
+
     /// Moves a driver that `machine` may not suit, unless every other has been tried.
     fn tries_elsewhere(
         &mut self,

@@ -152,7 +152,8 @@ impl Ledger {
         }
         let history = self.paths.entry(path);
         let stated = history.task_uses().changed_by_driver;
-        if prior.may_be_ahead && history.last_task.is_none() && stated == 0 {
+        let is_only_made = prior.version == Some(Version::Absent) && used.found.is_none();
+        if prior.may_be_ahead && !is_only_made && history.last_task.is_none() && stated == 0 {
             return Err(format!(
                 "kernel `{kernel}` uses `{path}`, which later steps may have changed: the cluster's \
                  log has gone back beyond the job's copies of its files. Put the files of its tasks \
@@ -160,7 +161,11 @@ impl Ledger {
                  `{folder}`. {GO_ON}"
             ));
         }
-        let how = (used.serial.block < self.until, is_alone && stated <= used.serial.block);
+        let how = (
+            used.serial.block < self.until,
+            is_alone && stated <= used.serial.block,
+            self.unobserved_until == 0,
+        );
         history.restored.on_task(used, checkpoints, how).map_err(|why| match why {
             Unrestored::Repeats => format!(
                 "kernel `{kernel}` reads `{path}`, which holds some lines twice: a rollback could \
@@ -330,7 +335,8 @@ impl Ledger {
 
     /// Notes that a new driver goes on from `place`. It says for itself what it may do unstated.
     pub fn on_new_driver(&mut self, place: u64) {
-        self.unobserved_until = 0;
+        // No block lies before this, but it still shows that an earlier driver was unobserved.
+        self.unobserved_until = self.unobserved_until.min(1);
         self.paths.histories_mut().for_each(|history| history.end_driver_at(place));
     }
 

@@ -35,12 +35,13 @@ impl Restored {
     }
 
     /// Notes a use. The job may yet go back to any of the `checkpoints`.
-    /// `is_alone` says that nothing else may have changed the path while the task ran.
+    /// `is_alone` says that nothing else may have changed the path while the task ran, and
+    /// `is_observed` that the job's drivers have stated all their changes.
     pub fn on_task(
         &mut self,
         used: &FileUse,
         checkpoints: &[u64],
-        (is_repeated, is_alone): (bool, bool),
+        (is_repeated, is_alone, is_observed): (bool, bool, bool),
     ) -> Result<(), Unrestored> {
         let prior = used.prior.unwrap_or_default();
         // A file that is only renamed counts as read, too.
@@ -58,7 +59,10 @@ impl Restored {
             let left = self.versions.last().and_then(|it| it.1).filter(|it| it.0 == view);
             match left.map(|it| it.1) {
                 Some(left) if left.agrees_with(found) => {}
-                Some(left) if self.is_unchecked && is_in_doubt => {
+                Some(left)
+                    if self.is_unchecked
+                        && (is_in_doubt || (is_observed && used.found.is_some())) =>
+                {
                     // Others may add to a log. But the notes of a task that ran before must be there.
                     let is_log = prior.has_repeats
                         || matches!(left, Version::File { .. })
@@ -71,7 +75,7 @@ impl Restored {
                         self.has_differed = true;
                         return Err(Unrestored::Differs(left));
                     }
-                    self.has_repeats |= found.file_len() > left.file_len();
+                    self.has_repeats |= is_in_doubt && found.file_len() > left.file_len();
                     self.correct((view, found));
                 }
                 _ if used.change.is_some() || !self.versions.is_empty() => {
