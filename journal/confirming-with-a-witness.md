@@ -25,7 +25,7 @@ Only the last was built. The others were turned down by reading the code.
    They need none if most voters have kept running, or if every witness's machine is back with an empty folder, since nothing more can be learnt.
 4. A recovery waits unless the witnesses show that it loses nothing, or the operator has accepted the loss.
 
-A driver's statements are not held back. The driver keeps them, and notices a log that lacks them. To hold them would keep a job whose nodes have all died from saying which machines it waits for.
+A driver's statements are not held back, but for the last, which a tester (a model) showed to end a job unwitnessed. The driver keeps them, and notices a log that lacks them. To hold them would keep a job whose nodes have all died from saying which machines it waits for.
 
 ## What it costs
 

@@ -26,7 +26,7 @@ fn spec(checkpoint_every_ms: Option<u64>, work_lost_max_ms: u64) -> JobSpec {
         number_in_script: None,
         name_in_script: None,
         is_named_as_first: false,
-        is_cap_default: false,
+        is_cap_firm: true,
         has_epilogue: false,
         ghost_zones: None,
     }

@@ -25,7 +25,7 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
         number_in_script: None,
         name_in_script: None,
         is_named_as_first: false,
-        is_cap_default: false,
+        is_cap_firm: true,
         has_epilogue: false,
         ghost_zones: None,
     }
@@ -70,4 +70,9 @@ pub(super) fn submission(name: &str) -> Option<(JobId, MachineName)> {
     let submission = std::env::var("STENCIL_SUBMISSION").ok()?;
     let (job, machine) = submission.split_once('@')?;
     Some((JobId(job.parse().ok()?), MachineName(machine.to_owned())))
+}
+
+/// A request with no cap stays as earlier releases made it, so that its key can be repeated after an upgrade.
+pub(super) fn with_plain_cap(spec: JobSpec) -> JobSpec {
+    JobSpec { is_cap_firm: spec.is_cap_firm && spec.work_lost_max_ms.is_some(), ..spec }
 }

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use stencil_consensus::{Log, Update};
 use stencil_formats::decode;
+use stencil_model::Statement;
 use stencil_protocol::client::Request;
 
 use crate::state::{AttemptOp, JobOp, Op};
@@ -68,6 +69,9 @@ fn ends_term(update: &Update) -> bool {
 fn is_promised(op: &Op) -> bool {
     match op {
         Op::Ask(..) | Op::Part { .. } | Op::ScriptEnded { .. } => true,
+        Op::Job(_, JobOp::Issue { statements, .. }) => {
+            statements.iter().any(|it| matches!(it, Statement::Finish))
+        }
         Op::Job(_, op) => matches!(
             op,
             JobOp::Fail(_)

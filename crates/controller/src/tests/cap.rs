@@ -133,7 +133,7 @@ fn a_job_keeps_its_cap_while_a_disk_is_full_or_hung_and_goes_on_once_that_is_men
 fn a_cap_that_nobody_asked_for_lapses_while_nothing_can_be_saved() {
     for (is_full, fails_over) in [(true, false), (true, true), (false, false), (false, true)] {
         let (mut world, mut driver) = running(3, |spec| {
-            (spec.work_lost_max_ms, spec.is_cap_default) = (Some(CAP_MS), true);
+            (spec.work_lost_max_ms, spec.is_cap_firm) = (Some(CAP_MS), false);
         });
         run_a_block_a_tick(&mut world);
         driver.iterate(&mut world, 20 * CAP_ITERATIONS);

@@ -158,6 +158,7 @@ fn every_page_is_read_again_for_a_checkpoint_and_a_bad_one_is_found() {
     world.machines[0].corrupt.extend(pages.iter().step_by(50));
     assert!((0..15).any(|_| saves(&mut world, &mut driver)));
     assert!(world.machines[0].corrupt.is_empty());
+    assert!((0..15).all(|_| saves(&mut world, &mut driver)));
 }
 
 #[test]

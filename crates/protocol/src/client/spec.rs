@@ -79,9 +79,9 @@ pub struct JobSpec {
     pub name_in_script: Option<String>,
     /// Whether it has its name only because it is its script's first job.
     pub is_named_as_first: bool,
-    /// Whether its cap on lost work is only a command's default, and so lapses while nothing can be saved.
-    /// Earlier logs hold an unused flag here. Either value suits them, since all their caps lapsed.
-    pub is_cap_default: bool,
+    /// Whether its cap on lost work holds even while nothing can be saved. A command's default does not.
+    /// Earlier logs hold an unused flag here, which no command with such a default set.
+    pub is_cap_firm: bool,
     /// Whether its driver may have work left when the job has finished. A submitted one then records
     /// even its last fetch, and is run again from the record if it is killed before it exits.
     pub has_epilogue: bool,

@@ -80,7 +80,7 @@ impl JobArgs {
             workers: self.use_workers,
             spares: self.spares,
             checkpoint_every_ms: self.checkpoint_every.map(|seconds| (seconds * 1e3).ceil() as u64),
-            is_cap_default: self.work_lost_max.is_none(),
+            is_cap_firm: self.work_lost_max.is_some(),
             work_lost_max_ms: self
                 .work_lost_max
                 .map_or(Some(60.0), |it| it.0)

@@ -112,6 +112,9 @@ impl LostWorkCap {
     pub fn why_held(&self, job: &Job) -> Option<String> {
         let cap = span(self.limit_ms.filter(|_| self.is_holding)?);
         let remedy = match job.checkpoints.why_not_saved() {
+            Some(why) if self.saved.is_none() => format!(
+                "{why}; mend that or add a machine, or cancel the job and run it with no cap"
+            ),
             Some(why) => format!(
                 "{why}; mend that or add a machine, or export the job and resume it with no cap"
             ),

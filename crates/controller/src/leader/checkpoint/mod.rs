@@ -126,7 +126,7 @@ impl Checkpointer {
     /// A job that began on too few machines has never had a checkpoint to be held for. One whose
     /// record is lost may never have another, and can only finish.
     pub fn does_cap_apply(&self, state: &State, job: &Job) -> bool {
-        if job.spec.is_cap_default {
+        if !job.spec.is_cap_firm {
             return self.can_save(state, job);
         }
         let is_beyond_saving = job.checkpoints.lost_pages.is_some() && self.lacks_stores();

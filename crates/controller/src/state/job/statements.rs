@@ -199,9 +199,7 @@ impl Job {
                 name_in_script: spec.name_in_script,
                 is_named_as_first: spec.is_named_as_first,
                 has_epilogue: spec.has_epilogue,
-                is_cap_default: asked
-                    .work_lost_max_ms
-                    .map_or(spec.is_cap_default, |_| asked.is_cap_default),
+                is_cap_firm: asked.work_lost_max_ms.map_or(spec.is_cap_firm, |_| asked.is_cap_firm),
             };
         } else if spec.debug_folder.is_some() && spec.debug_folder != self.spec.debug_folder {
             self.spec.debug_folder = spec.debug_folder;
