@@ -39,6 +39,8 @@ class JobCore(Described):
     _outputs: list[Any]
     _heirs: list[Any]
     """The outputs that take their stores over once the job has loaded its export."""
+    _uploads: dict[str, int] | None = None
+    """By field, a checksum of what has been uploaded, until the resumable loop begins."""
     _staggered_axes: frozenset[int] = frozenset()
     """The axes of its grids on which some field has faces."""
 
@@ -67,7 +69,7 @@ class JobCore(Described):
     @property
     def is_catching_up(self) -> bool:
         """Whether an earlier driver of this job got further than this one has yet."""
-        return self._native.tell_if_catching_up()
+        return self._native.is_catching_up()
 
     def wait(self) -> None:
         """Waits until the workers have done everything so far. Input files may then change.

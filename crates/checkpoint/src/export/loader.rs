@@ -4,8 +4,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
+use stencil_model::messages::carrier_of;
 use stencil_model::{Kernel, KernelError, Layout, Registry, Task, messages};
-use stencil_protocol::export::{Description, LOAD_KERNEL, Pairing, carrier_of};
+use stencil_protocol::export::{Description, LOAD_KERNEL, Pairing};
 use stencil_zarr::Region;
 
 use super::arrays::{Array, Geometry, Padded};
@@ -107,7 +108,7 @@ impl Loader {
             if let Some((_, carrier)) = carrier_of(declared, task.schema) {
                 messages::renumber(buffer, |_| Some(carrier));
             } else if declared.layout == Layout::Messages && !exported.is_empty() {
-                let Pairing { ids, is_ambiguous } = Pairing::new(exported, task.schema);
+                let Pairing { ids, is_ambiguous, .. } = Pairing::new(exported, task.schema);
                 messages::renumber(buffer, |id| {
                     ids.get(&id).copied().or(is_ambiguous.then_some(id))
                 });

@@ -11,11 +11,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use stencil_model::messages::carrier_of;
 use stencil_model::*;
 use stencil_protocol::client::Origin;
 use stencil_protocol::export::{
     AxisDescription, Description, FieldDescription, GraphDescription, LOAD_KERNEL,
-    LayoutDescription, PICKLING, carrier_of, code_hash, set_up_notes,
+    LayoutDescription, PICKLING, code_hash, set_up_notes,
 };
 use stencil_protocol::record::decode_scalars;
 
@@ -242,7 +243,8 @@ impl Import {
         if pairing.is_ambiguous {
             return Err(self.refusal(
                 "it is not known which of the script's graphs are the exported ones; declare those \
-                 as the exported script did, and anything new after them"
+                 as the exported script did, and anything new after them, with messages or edges \
+                 that tell it from those"
                     .into(),
             ));
         }

@@ -35,8 +35,13 @@ pub fn list_copies_in(data_dir: &Path) {
 }
 
 /// Has this process mark its stores as those of a cluster.
-pub fn mark_copies_as_of(cluster: impl std::fmt::Display) {
-    _ = CLUSTER_MARK.set(format!("cluster-{cluster}"));
+pub fn mark_copies_as_of(cluster: &str) {
+    _ = CLUSTER_MARK.set(format!("cluster-{:016x}", xxh3_64(cluster.as_bytes())));
+}
+
+/// Notes that a worker of this one's cluster uses a job's store.
+pub fn mark_store(store: &Path) {
+    CLUSTER_MARK.get().inspect(|it| _ = symlink("-", store.join(it)));
 }
 
 /// Whether a worker of this one's cluster has used `store`, under whichever log.
@@ -250,8 +255,8 @@ pub fn make_folder(store: &Path, folder: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     if !is_trusted(store) {
         return Err(io::ErrorKind::PermissionDenied.into());
-    } else if let Some(mark) = job_of(store).and(CLUSTER_MARK.get()) {
-        _ = symlink("-", store.join(mark));
+    } else if job_of(store).is_some() {
+        mark_store(store);
     }
     Ok(())
 }

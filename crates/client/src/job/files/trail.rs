@@ -14,7 +14,7 @@ use stencil_model::{Iteration, folder_of};
 
 use super::access::FileAccess;
 use super::marks::{ABSENT, Found, Mark, Stores, hash, skew_ms};
-use super::repeats::Repeats;
+use super::names::Names;
 
 /// Beyond so many paths, those that the driver has only read or only written are forgotten.
 const PATHS_MAX: usize = 1 << 16;
@@ -32,13 +32,8 @@ pub enum TrailUse {
     Touch,
     /// A library makes the file anew, although it has named it as if to update it.
     Creation,
-    /// It is not to count as ahead, since it has been [put back](super::rewind), or a logger rotates it.
+    /// It is not to count as ahead, since a logger rotates it.
     Excused,
-}
-
-/// The moment at which an iteration begins.
-pub(super) fn moment_of(iteration: Iteration) -> u64 {
-    iteration.0 << OP_BITS
 }
 
 /// The uses that a process has made before its job opens, each with what it found.
@@ -161,7 +156,7 @@ struct OpenTrail {
     /// How many of those were left when some were last forgotten.
     kept: usize,
     repeated: BTreeMap<String, Repeated>,
-    logs: Repeats,
+    names: Names,
     /// The paths that tasks have read.
     inputs: BTreeSet<String>,
     conflict: Option<(String, Conflict)>,
@@ -185,7 +180,7 @@ impl Trail {
             used: BTreeMap::new(),
             kept: 0,
             repeated: BTreeMap::new(),
-            logs: Repeats::default(),
+            names: Names::default(),
             inputs: BTreeSet::new(),
             conflict: None,
             has_changed: false,
@@ -232,51 +227,12 @@ impl Trail {
     }
 
     pub fn on_iteration(&self, iteration: Iteration) {
-        self.moment.fetch_max(moment_of(iteration), Relaxed);
+        self.moment.fetch_max(iteration.0 << OP_BITS, Relaxed);
         self.compare_repeated(false);
     }
 
     pub fn moment(&self) -> u64 {
         self.moment.load(Relaxed)
-    }
-
-    /// Has the next use of `path` judged as the first.
-    pub fn forget(&self, path: &str) {
-        self.with_open(|open, _| open.used.remove(path));
-    }
-
-    /// Notes that this driver may add again what follows the first `len` bytes of a log.
-    pub fn expect_repeats(&self, path: &str, len: u64) {
-        self.with_open(|open, _| {
-            open.logs.begin(path, len, Found::at(path, true).len, &open.stores);
-            if Found::at(path, true).len == len {
-                open.on_unbroken(path);
-            }
-        });
-    }
-
-    /// The lines that follow the set-up's are those of the steps that are skipped.
-    pub fn on_skipped(&self) {
-        self.with_open(|open, _| open.logs.forget(|_| true));
-    }
-
-    pub fn keep_repeated_lines(&self) {
-        self.with_open(|open, _| open.logs.end());
-    }
-
-    pub fn are_repeats_due(&self) -> bool {
-        self.with_open(|open, _| open.logs.is_due()).unwrap_or(false)
-    }
-
-    /// Leaves alone each log that `is_shared` with tasks.
-    pub fn drop_repeats(&self, is_shared: impl Fn(&str) -> bool) -> Vec<(String, u64)> {
-        let compare = |open: &mut OpenTrail, _| {
-            for path in open.logs.compare(is_shared) {
-                open.on_unbroken(&path);
-            }
-            open.logs.unbroken_lens()
-        };
-        self.with_open(compare).unwrap_or_default()
     }
 
     pub fn is_in_first_iteration(&self) -> bool {
@@ -299,7 +255,24 @@ impl Trail {
         self.take_unmarked().inspect(|why| eprintln!("warning: {why}"));
     }
 
+    /// Notes that the script has made a folder or removed a name, or has failed to. Returns whether an
+    /// earlier driver did so at this moment.
+    pub fn after_naming(&self, path: &str, is_made: bool, has_failed: bool) -> bool {
+        let note = |OpenTrail { names, stores, .. }: &mut OpenTrail, now| {
+            // As it starts, a script may make a folder to learn whether it has run before.
+            let is_repeated = now > 0 && names.take(path, is_made, now, stores);
+            if now > 0 && (is_repeated || !has_failed) {
+                _ = Names::add(path, is_made, now, stores);
+            }
+            is_repeated
+        };
+        self.with_open(note).unwrap_or(false)
+    }
+
     pub fn before_use(&self, path: &str, how: TrailUse) {
+        if how == TrailUse::Of(FileAccess::Update) {
+            self.compare_repeated(false);
+        }
         self.with_open(|open, now| {
             // As it starts, a script may well list its inputs in a folder that has its results.
             if how == TrailUse::Of(FileAccess::Look) && now > 0 && Path::new(path).is_dir() {
@@ -350,8 +323,12 @@ impl Trail {
             repeated.retain(|path, it| {
                 let is_over = is_final || now > it.until;
                 let is_due = is_over || it.count.is_power_of_two() && !it.is_compared;
+                // One that stays open beyond that iteration gets the records of new steps too.
+                if is_due && is_open(path) {
+                    return now >> OP_BITS <= it.until >> OP_BITS;
+                }
                 it.is_compared = true;
-                if is_due && !is_open(path) && hash(path) != it.hash {
+                if is_due && hash(path) != it.hash {
                     conflict.get_or_insert((path.clone(), Conflict::Updated));
                 }
                 !is_over
@@ -389,19 +366,6 @@ impl OpenTrail {
                 _ = used.file.as_ref().map(fs::remove_file);
             }
         }
-        if how == TrailUse::Of(FileAccess::Add) && used.count == 0 && used.mark.is_none() {
-            used.mark = self.stores.exported_mark(path).filter(|it| it.is_log);
-            used.is_excused |= used.mark.is_some();
-        }
-        if how == TrailUse::Of(FileAccess::Add)
-            && let Some(mark) = used.mark.filter(|it| used.count == 0 && now <= it.first_until)
-        {
-            let len = if mark.first == ABSENT { 0 } else { mark.first };
-            self.logs.begin(path, len, found(true).len, &self.stores);
-        } else if matches!(how, TrailUse::Of(it) if it >= FileAccess::Update && it != FileAccess::Add)
-        {
-            self.logs.forget(|it| it == path);
-        }
         match self.judge(path, &mut used, how, found, now) {
             Ok(Some(access)) => self.follow(path, &mut used, access, found, now),
             Ok(None) => {}
@@ -413,16 +377,6 @@ impl OpenTrail {
         if self.used.len() > self.kept + PATHS_MAX {
             self.used.retain(|_, it| it.mark.is_some());
             self.kept = self.used.len();
-        }
-        self.used.insert(path.into(), used);
-    }
-
-    /// Notes that a log has no lines of later steps, and none twice.
-    fn on_unbroken(&mut self, path: &str) {
-        let Some(mut used) = self.used.remove(path) else { return };
-        used.is_ahead = false;
-        if let Some(mark) = used.mark {
-            self.save(path, &mut used, Mark { is_doubled: false, ..mark });
         }
         self.used.insert(path.into(), used);
     }
