@@ -2,7 +2,7 @@
 
 use stencil_checkpoint::Owner;
 use stencil_protocol::client::Outcome;
-use stencil_protocol::node::{self, FromNode, Printer, ToNode};
+use stencil_protocol::node::{self, DriverEnd, FromNode, Printer, ToNode};
 use stencil_protocol::{JobId, MachineName, WorkerName};
 
 use crate::leader::Leader;
@@ -54,17 +54,8 @@ impl Leader {
             FromNode::Page(pack, page) if let Some(job) = state.job(pack.job) => {
                 self.jobs.touch(job.id).driver.on_page(job, pack, &page, &mut self.out);
             }
-            FromNode::DriverEnded(id, end) if let Some(job) = state.job(id) => {
-                let (led, registry) = (self.jobs.touch(id), &self.registry);
-                if job.drivers.host.as_ref() == Some(&machine) {
-                    led.hosting.on_ended(job, end, &led.driver, registry, now, &mut self.out);
-                }
-            }
-            FromNode::DriverSucceeded(id) if let Some(job) = state.job(id) => {
-                if job.drivers.host.as_ref() == Some(&machine) {
-                    self.jobs.touch(id).hosting.on_earlier_success(job, &mut self.out);
-                }
-            }
+            FromNode::DriverEnded(id, end) => self.on_driver_ended(state, &machine, id, Some(end)),
+            FromNode::DriverSucceeded(id) => self.on_driver_ended(state, &machine, id, None),
             FromNode::Printed(number, by, text) => {
                 let (job, source) = match by {
                     Printer::Driver(id) => (state.job(id), None),
@@ -96,6 +87,24 @@ impl Leader {
                 self.review_checkpoints(state, job);
             }
             _ => {} // The rest concern only the inventory, or a job that is forgotten.
+        }
+    }
+
+    /// With no `end`, it is the repeated news of a success.
+    fn on_driver_ended(
+        &mut self,
+        state: &State,
+        machine: &MachineName,
+        id: JobId,
+        end: Option<DriverEnd>,
+    ) {
+        let Some(job) = state.job(id).filter(|it| it.drivers.host.as_ref() == Some(machine)) else {
+            return;
+        };
+        let (led, now, out) = (self.jobs.touch(id), self.now.ms, &mut self.out);
+        match end {
+            Some(end) => led.hosting.on_ended(job, end, &led.driver, &self.registry, now, out),
+            None => led.hosting.on_earlier_success(job, out),
         }
     }
 
