@@ -637,3 +637,11 @@ So a case that a file says remains may have ended, and a script that it names in
 - [A resumed driver read a later version of a task's file](resume-reads-a-tasks-later-file.md)
 - [A resumed set-up wiped what was written before the export](resumed-set-up-wipes-results.md)
 - [An upgrade with no room for a second log shut the earlier release out](upgrade-with-no-room-for-a-log.md)
+- [After a failover, the durable machine was awaited for 3 s and not 20](durable-machine-after-a-failover.md)
+- [A log that was begun by mistake, with a slow clock, took the cluster over](empty-log-with-a-slow-clock.md)
+- [A failover ran a script again that had succeeded](failover-reruns-a-script.md)
+- [A recovery asked no node if its log listed no witness](recovery-with-no-listed-witness.md)
+- [A cluster whose nodes had all been renamed waited for an operator](restart-with-renamed-nodes.md)
+- [A cluster that was put back missed an input that later tasks had removed](restored-job-misses-a-removed-file.md)
+- [A script died if no node was up when it opened its next job](script-dies-between-jobs.md)
+- [A suspended job took its tasks' file as something else had left it](suspended-job-takes-a-changed-file.md)
