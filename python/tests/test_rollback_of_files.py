@@ -413,9 +413,7 @@ def test_a_cluster_that_is_put_back_from_a_copy_repeats_no_update(has_finished: 
     assert drive(-1, 0)[0] == "21.0\n"
 
 
-@pytest.mark.parametrize(
-    "stream", ["cout", pytest.param("wcout", marks=known_issue("Audits repeat some prints"))]
-)
+@pytest.mark.parametrize("stream", ["cout", "wcout"])
 def test_an_audit_prints_nothing_through_the_streams_of_cpp(stream: str) -> None:
     Path("k.cpp").write_text(
         """#include <iostream>

@@ -26,6 +26,7 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
         name_in_script: None,
         is_named_as_first: false,
         is_cap_firm: true,
+        is_opened_in_loop: false,
         has_epilogue: false,
         ghost_zones: None,
     }

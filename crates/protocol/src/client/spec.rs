@@ -81,7 +81,10 @@ pub struct JobSpec {
     pub is_named_as_first: bool,
     /// Whether its cap on lost work holds even while nothing can be saved. A command's default does not.
     /// Earlier logs hold an unused flag here, which no command with such a default set.
+    #[serde(default, deserialize_with = "stencil_formats::since::<5, _, _>")]
     pub is_cap_firm: bool,
+    /// Nothing reads this. It is kept because stored logs hold it.
+    pub is_opened_in_loop: bool,
     /// Whether its driver may have work left when the job has finished. A submitted one then records
     /// even its last fetch, and is run again from the record if it is killed before it exits.
     pub has_epilogue: bool,
