@@ -208,6 +208,7 @@ impl Job {
                 name_in_script: spec.name_in_script,
                 is_named_as_first: spec.is_named_as_first,
                 has_epilogue: spec.has_epilogue,
+                is_opened_in_loop: spec.is_opened_in_loop,
                 is_cap_firm: asked.work_lost_max_ms.map_or(spec.is_cap_firm, |_| asked.is_cap_firm),
             };
         } else if spec.debug_folder.is_some() && spec.debug_folder != self.spec.debug_folder {
