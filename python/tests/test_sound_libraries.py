@@ -94,3 +94,19 @@ def test_rounding_by_blas_is_no_dependence_on_parts(job: stencil.Job) -> None:
     total, t = mesh.field("total", on="nodes"), mesh.field("t", start, on="nodes")
     job.launch(lambda total, t: np.copyto(total, t @ dz), write(total), t)
     np.testing.assert_allclose(total.fetch(), start @ dz)
+
+
+def test_a_large_work_array_is_not_made_for_each_task() -> None:
+    Path("k.c").write_text("""#include <stdlib.h>
+#include "stencil.h"
+void *work;
+int step(stencil_task *task) {
+  if (!work) work = malloc(200 << 20), ++*(long *)stencil_integer(task, 1);
+  return STENCIL_OK;
+}""")
+    step, first_calls = stencil.build("k.c").step, np.zeros(1, np.int64)
+    with stencil.Job(reference=True) as job:
+        u = job.grid((1,), (1,)).field("u")
+        for _ in job.steps(100):
+            job.launch(step, u, first_calls.ctypes.data)
+    assert 0 < first_calls[0] <= 8, "one is the job's, and seven are audits"

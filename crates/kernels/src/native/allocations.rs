@@ -13,6 +13,8 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
+/// Noting a block of this size costs little beside using it.
+const LARGE_BYTES: usize = 64 << 10;
 /// These functions of the C library keep a block that they are given, or free it.
 const TAKERS: [&str; 8] = [
     "setbuf",
@@ -29,13 +31,15 @@ const TAKERS: [&str; 8] = [
 struct Blocks {
     /// The size of each, by its address.
     sizes: BTreeMap<usize, usize>,
+    bytes: usize,
     /// Those that were allocated after the mark. `None` if freeing them would not undo all since then.
     added: Option<BTreeSet<usize>>,
 }
 
 impl Blocks {
     fn remove(&mut self, address: usize) {
-        if self.sizes.remove(&address).is_some() {
+        if let Some(bytes) = self.sizes.remove(&address) {
+            self.bytes -= bytes;
             self.added.take_if(|added| !added.remove(&address));
         }
     }
@@ -63,7 +67,7 @@ impl Default for Allocations {
 }
 
 impl Allocations {
-    /// Runs the copy's code. Unless it `notes` new blocks, it only forgets those that are freed.
+    /// Runs the copy's code. Unless it `notes` new blocks, it notes only large ones.
     pub fn during<T>(&self, notes: bool, action: impl FnOnce() -> T) -> T {
         struct Owned;
         impl Drop for Owned {
@@ -77,7 +81,7 @@ impl Allocations {
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.lock().sizes.values().sum()
+        self.0.lock().bytes
     }
 
     /// The block that `address` points into, or just beyond.
@@ -162,8 +166,9 @@ pub fn address_of(name: &str, with_new: bool) -> Option<usize> {
     Some(function as usize)
 }
 
-fn with_noting_owner(action: impl FnOnce(&mut Blocks)) {
-    if let (owner, true) = OWNER.get() {
+fn with_noting_owner(is_large: bool, action: impl FnOnce(&mut Blocks)) {
+    let (owner, notes) = OWNER.get();
+    if notes || is_large && !owner.is_null() {
         // SAFETY: `during` borrows it for as long as it is set.
         action(&mut unsafe { &*owner }.lock());
     }
@@ -171,8 +176,9 @@ fn with_noting_owner(action: impl FnOnce(&mut Blocks)) {
 
 fn note(address: *mut c_void, bytes: usize) -> *mut c_void {
     if !address.is_null() {
-        with_noting_owner(|blocks| {
-            blocks.sizes.insert(address as usize, bytes);
+        with_noting_owner(bytes >= LARGE_BYTES, |blocks| {
+            blocks.bytes += bytes;
+            blocks.bytes -= blocks.sizes.insert(address as usize, bytes).unwrap_or(0);
             blocks.added.iter_mut().for_each(|added| _ = added.insert(address as usize));
         });
     }
@@ -193,7 +199,7 @@ fn forget(address: *mut c_void) {
 unsafe extern "C" fn malloc(bytes: usize) -> *mut c_void {
     // A noted block is cleared, since old pointers in it would be taken for the library's.
     // SAFETY: both take any size.
-    unsafe { if OWNER.get().1 { calloc(1, bytes) } else { libc::malloc(bytes) } }
+    unsafe { if OWNER.get().1 { calloc(1, bytes) } else { note(libc::malloc(bytes), bytes) } }
 }
 
 /// C++'s own operator is called only if there is no room, so that it throws.
@@ -288,7 +294,7 @@ unsafe extern "C" fn at_exit(destructor: usize, object: usize, library: usize) -
     unsafe extern "C" {
         fn __cxa_atexit(destructor: usize, object: usize, library: usize) -> c_int;
     }
-    with_noting_owner(|blocks| blocks.added = None);
+    with_noting_owner(false, |blocks| blocks.added = None);
     // SAFETY: the arguments are passed on.
     unsafe { __cxa_atexit(destructor, object, library) }
 }

@@ -25,7 +25,7 @@ use super::bundle::{self, Bundle};
 use super::calls::{self, Entry, INTERFACE_VERSION};
 use super::context::Environment;
 use super::elf::Elf;
-use super::memory::{Reached, Snapshot};
+use super::memory::{Reached, SNAPSHOT_BYTES_MAX, Snapshot};
 use super::openmp::{self, Threads};
 use super::redirect::{self, OwnVariables, SetupGenerators};
 use super::statics::{self, Statics, is_on_heap};
@@ -509,7 +509,12 @@ impl Instance {
         UNITS.into_iter().flatten().filter_map(position).collect()
     }
 
-    /// A copy of that memory, if one can be made. It must not outlive the instance or the thread.
+    /// Whether it holds too many blocks for a snapshot.
+    pub fn is_large(&self) -> bool {
+        self.process.allocations.bytes() > SNAPSHOT_BYTES_MAX
+    }
+
+    /// A copy of its memory, if one can be made. It must not outlive the instance or the thread.
     pub fn snapshot(&self, task: &Task<'_>) -> Option<Snapshot> {
         // A unit would go on from where the last task left it.
         if !self.units().is_empty() {

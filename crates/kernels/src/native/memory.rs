@@ -14,7 +14,7 @@ use crate::arena::{self, Arena};
 use crate::written_pages::TrackedPages;
 
 /// No snapshot is taken of more than this, since each core would hold two more copies of it.
-const SNAPSHOT_BYTES_MAX: usize = 16 << 20;
+pub const SNAPSHOT_BYTES_MAX: usize = 16 << 20;
 /// In a larger region, Linux is asked which pages have been written.
 const COMPARED_BYTES_MAX: usize = 64 << 10;
 const CHUNK_BYTES: usize = 4 << 10;

@@ -61,6 +61,7 @@ impl Check {
                 let snapshot = image.can_be_restored().then(|| original.snapshot(task));
                 *self = snapshot.flatten().map_or(Self::Sampled, Self::Unchanged);
             }
+            Self::Changed if original.is_large() => *self = Self::Sampled,
             Self::Changed => *self = Twin::load(image).map_or(Self::Sampled, Self::Twinned),
             _ => {}
         }
@@ -118,6 +119,9 @@ impl Twin {
         KNOWN_CAUSE.set(None);
         if outcome.is_err() || audit::difference(done, again).is_some() {
             return Verdict::Differs;
+        }
+        if instance.is_large() {
+            return Verdict::CannotBeRestored;
         }
         let History { slow_runs, kept } = kernels.entry(kernel.function).or_default();
         *slow_runs = if own_time > time * SLOW_FACTOR + SLOW_MARGIN { *slow_runs + 1 } else { 0 };
