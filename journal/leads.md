@@ -19,3 +19,4 @@ Testers (models) of 9819ecfa listed what they suspected and had no time to show.
 | A wrong weight in `sample` ends a notebook's job | Fixed: it is refused before its launch |
 | So does `read` of a missing file | Reproduced, and kept. The driver need not see a file that the workers do, so only a task can tell |
 | So does a generator in a `State` | Not run. The code leaves the job on purpose, for a mended script to continue |
+| Seed 13680 fails across a killed driver | Not reproduced in one more run. Its message was lost, so its cause stays unknown |

@@ -10,6 +10,6 @@
 
 **Cost.** A first mean of over a year needs `start=0`. A run that begins within a year of the date in its units, but not at it, must give `start`.
 
-**A later start.** Its first record cannot be told from that of a run that begins at 0. Its second can: if the first mean took over 1.25 times as long for each sample, and for each unit of weight, that `write` is refused (`test_a_first_mean_does_not_begin_before_its_run`). Nothing tells if there is one record, or if only the workers know the times or weights.
+**A later start.** Its first record cannot be told from that of a run that begins at 0. Its second can: if the first mean took over 1.25 times as long for each sample, and for each unit of weight, even with one more sample, that `write` is refused (`test_a_first_mean_does_not_begin_before_its_run`). Nothing tells if there is one record, or if only the workers know the times or weights.
 
 **Test.** `test_a_first_mean_does_not_reach_back_to_a_distant_date` in `python/tests/test_times.py`.

@@ -10,4 +10,6 @@
 
 **Cost.** A new bare graph is refused even if it comes last, since Stencil sees the same declarations then.
 
+**What remains.** If the old graph is the one that gains messages, a new bare one before it still takes its edges.
+
 **Test.** `python/tests/test_resumed_empty_graphs.py`.
