@@ -645,3 +645,5 @@ So a case that a file says remains may have ended, and a script that it names in
 - [A cluster that was put back missed an input that later tasks had removed](restored-job-misses-a-removed-file.md)
 - [A script died if no node was up when it opened its next job](script-dies-between-jobs.md)
 - [A suspended job took its tasks' file as something else had left it](suspended-job-takes-a-changed-file.md)
+- [A twin doubled a first call's large work array](twin-of-a-large-first-call.md)
+- [A twin's private log grew without bound](twins-log-grows.md)

@@ -110,3 +110,36 @@ int step(stencil_task *task) {
         for _ in job.steps(100):
             job.launch(step, u, first_calls.ctypes.data)
     assert 0 < first_calls[0] <= 8, "one is the job's, and seven are audits"
+
+
+LOGS = """
+module m
+  use stencil
+  real(8) :: work
+contains
+  subroutine stencil_init() bind(C)
+    open(10, file="open.log", position="append")
+  end subroutine
+  integer(c_int) function step(task) bind(C)
+    type(stencil_task) :: task
+    work = task%iteration + 1
+    write(10, '(a)') repeat("x", 9999)
+    step = STENCIL_OK
+  end function
+end module
+"""
+
+
+def test_a_twins_log_does_not_grow(own_cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("logs.f90").write_text(LOGS)
+    step = stencil.build("logs.f90").step
+    with stencil.Job(cluster=own_cluster.folder) as job:
+        u = job.grid((1,), (1,)).field("u")
+        for _ in job.steps(100):
+            job.launch(step, write(u))
+        job.wait()
+        folders = [f"/proc/{it}/fd" for it in own_cluster.pids("worker")]
+        line = "find", *folders, "-lname", "*/open.log (deleted)"
+        found = subprocess.run(line, capture_output=True, text=True).stdout.split()
+        assert found and sum(Path(it).stat().st_blocks * 512 for it in found) < 500_000

@@ -396,6 +396,10 @@ impl Monitor {
         self.ledger.unchanged_paths()
     }
 
+    pub fn empty_private_logs(&self) {
+        super::overlay::empty_orphans(|it| self.context.is_log(it));
+    }
+
     pub fn has_logs(&self) -> bool {
         self.context.has_logs()
     }

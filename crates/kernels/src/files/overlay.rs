@@ -2,7 +2,8 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::os::unix::fs::PermissionsExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -12,6 +13,7 @@ use tempfile::TempDir;
 /// Private copies are put on a disk with this much room, beyond the size of the first, if any has it.
 const ROOM_BYTES: u64 = 256 << 20;
 const ROOM_FILES: u64 = 1024;
+const PREFIX: &str = ".stencil-copies-";
 
 /// A temporary folder that stands for some paths, and for all that lies under them.
 #[derive(Default)]
@@ -91,7 +93,26 @@ fn folder_with_room(path: &Path) -> io::Result<TempDir> {
 /// A temporary folder in `parent` that no other account can enter. Its name makes it exempt.
 pub fn private_folder(parent: &Path) -> io::Result<TempDir> {
     let private = fs::Permissions::from_mode(0o700);
-    tempfile::Builder::new().prefix(".stencil-copies-").permissions(private).tempdir_in(parent)
+    tempfile::Builder::new().prefix(PREFIX).permissions(private).tempdir_in(parent)
+}
+
+/// Frees the room of the private logs that this process has kept open beyond their overlays.
+pub fn empty_orphans(is_log: impl Fn(&Path) -> bool) {
+    let real = |descriptor: &Path| {
+        let target = descriptor.read_link().ok()?;
+        let (_, inside) = target.to_str()?.strip_suffix(" (deleted)")?.split_once(PREFIX)?;
+        Some(PathBuf::from(&inside[inside.find('/')?..]))
+    };
+    let descriptors = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    for log in descriptors.map(|it| it.path()).filter(|it| real(it).is_some_and(|it| is_log(&it))) {
+        // Another thread may have closed the descriptor, and opened something else.
+        if let Ok(file) = fs::File::options().write(true).custom_flags(libc::O_NONBLOCK).open(log)
+            && real(format!("/proc/self/fd/{}", file.as_raw_fd()).as_ref())
+                .is_some_and(|it| is_log(&it))
+        {
+            _ = file.set_len(0);
+        }
+    }
 }
 
 /// Copies what is at `from`, if anything, but for the files that `to` has already.

@@ -66,6 +66,11 @@ pub fn is_over(other: Lineage, store: &std::path::Path) -> bool {
     CHECK.with_borrow(Clone::clone).is_some_and(|it| super::fence::is_over(&it, other, store))
 }
 
+/// Frees what muted instances have added to the logs that they keep open.
+pub fn empty_private_logs() {
+    existing().filter(|_| has_logs()).inspect(|it| it.monitor.lock().empty_private_logs());
+}
+
 fn existing() -> Option<Rc<Observation>> {
     // A library's destructors may run after this thread's own.
     OWN.try_with(|own| own.borrow().clone()).ok()?

@@ -25,6 +25,8 @@ const SLOW_MARGIN: Duration = Duration::from_micros(100);
 const SLOW_RUNS_MAX: u32 = 3;
 /// A twin that has kept the changes of so many tasks of one kernel merely follows its original.
 const KEPT_MAX: u32 = 16;
+/// Its private logs hold the lines of no more runs of a kernel.
+const LOGGED_RUNS_MAX: u64 = 32;
 
 /// How the tasks of one instance are checked.
 pub enum Check {
@@ -71,6 +73,7 @@ impl Check {
 
 #[derive(Default)]
 struct History {
+    runs: u64,
     slow_runs: u32,
     kept: u32,
 }
@@ -123,7 +126,11 @@ impl Twin {
         if instance.is_large() {
             return Verdict::CannotBeRestored;
         }
-        let History { slow_runs, kept } = kernels.entry(kernel.function).or_default();
+        let History { runs, slow_runs, kept } = kernels.entry(kernel.function).or_default();
+        *runs += 1;
+        if runs.is_multiple_of(LOGGED_RUNS_MAX) {
+            crate::files::thread::empty_private_logs();
+        }
         *slow_runs = if own_time > time * SLOW_FACTOR + SLOW_MARGIN { *slow_runs + 1 } else { 0 };
         // A first call may have left a file open, where no variable shows it.
         if *slow_runs < SLOW_RUNS_MAX && streams == open_streams() && snapshot.restore(again) {
