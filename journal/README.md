@@ -209,3 +209,4 @@ These replace much of what the entries above say about capture, machines and fil
 - [opening-exports.md](opening-exports.md): whose states are loaded freely, and what a stranger's may name.
 - [checking-every-task.md](checking-every-task.md): a twin of each native library, in place of samples.
 - [putting-the-drivers-files-back.md](putting-the-drivers-files-back.md): an attempt that lost the data of sound scripts, and was undone.
+- [loosened-tests.md](loosened-tests.md): an independent reading of seven changes to tests, and which are still less strict.

@@ -1,23 +1,16 @@
-# A resumed set-up wiped what was written before the export
+# A resumed set-up wipes what was written before the export
 
-**Who found it.** An independent tester (a model), on the files of drivers and tasks.
+**Found by** an independent tester (a model), on the files of drivers and tasks.
 
 **How it showed.** An unchanged script cleared its folder of results, wrote its logs' headers, or preallocated a series. Its resume exited with 0, and every record from before the export was gone, those of `job.output` too.
 
-**Cause.** An export named only the files that tasks had read, so the resumed job knew of no results.
+**Cause.** An export names only the files that tasks have read, so the resumed job knows of no results.
 
-**Fix.** An export also names what tasks have written, its outputs, the driver's logs, and what the job's own export named. A set-up may clear or rewrite those, but each is first hard-linked into a mirror, from which it returns
-before an output is opened or the steps go on. It also returns if the script fails, and after a kill the next resume finds the mirror. Emptying the driver's own log is denied, since the script may keep that open.
+**Fix.** None yet. The first attempt, in commits 4a0b45a7 and 638bdb5a, was undone.
 
-A file that the set-up has read before it rewrites it, or to which it gives the exported contents, stays as the set-up left it.
+**What failed.** An export also named its job's results. Each that a set-up cleared or rewrote was linked aside, and came back before the steps went on.
+A second tester (a model) showed that a set-up often means it. Results that it had archived or merged counted twice, a cleared cache came back stale, a repaired log was spoilt again, and a user's only copy of a new input was overwritten.
 
-**What remains.** Under plain `python` nothing knows of the export before the job is opened. A launch of the set-up runs on workers, which know of no export either. Neither was attempted.
+**Left to try.** Naming the results is sound. Such a call could then be denied, as for a rerun, which changes no file. That refuses `rmtree` followed by `mkdir`, so the script would have to be edited.
 
-**Not chosen.** Denying all such calls, as for a rerun, would refuse `rmtree` followed by `mkdir`, and so every later allocation under the Slurm script.
-
-**What failed.** Files that tasks had read were first left out, since they are compared. But a file that is opened to be updated is compared only by its length, so a preallocated series was still wiped.
-And removals in an output's workspace are not reported, so its waiting records were lost. Those are now linked before the script starts.
-
-**Cost.** Up to 1 MiB more in an export's description. Beyond that only folders are named, and their files return only if they were removed.
-
-**Test.** `python/tests/test_resumed_results.py`.
+**Test.** `testing/known_issues/driver/resume_misses_a_change_to_results.py`, which is expected to fail.

@@ -34,7 +34,7 @@ from stencil._io.netcdf_store import NetcdfStore
 from stencil._io.publisher import Due, Publisher
 from stencil._io.stages import Stages
 from stencil._io.stages import parts as staged_parts
-from stencil._shipping import exported_results, files
+from stencil._shipping import files
 from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField
 from stencil.launches import Uncompared, halo, write
@@ -72,7 +72,6 @@ class Output:
         """The Zarr store's folder, or the NetCDF file or its pattern."""
         pattern = Pattern.of(path)
         self._folder = pattern.folder if pattern else path
-        exported_results.before_output()
         files.note_output(job._native, self._folder)
         if pattern:
             files.note_output(job._native, path, pattern.matches)

@@ -10,7 +10,7 @@ from types import FrameType, SimpleNamespace
 from typing import Any, NoReturn
 
 from stencil._driver.core import JobCore
-from stencil._shipping import exported_results, files
+from stencil._shipping import files
 from stencil._state.carried import Surroundings
 from stencil._state.effects import Effects
 from stencil._state.points import Codec, Unsaved
@@ -90,7 +90,6 @@ class _Loop:
             for grid in job._grids:
                 # This declares a topology on first use, which must not lie in skipped steps.
                 _ = grid._neighbours
-        exported_results.end_set_up(native)
         self.effects = Effects(native)
         try:
             point = self._codec.encode(0, self._around.table(), self._of_job())

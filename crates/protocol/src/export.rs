@@ -4,7 +4,6 @@
 //! format. To rename one in the code, keep the old name with `#[serde(rename)]`. It uses only plain
 //! numbers and strings, so that no change to the model's types can reach the format.
 
-mod results;
 mod topologies;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +16,6 @@ use stencil_model::{
     Schema, Structure, Tile, Tiled, Topology, TopologyId,
 };
 
-pub use results::{ExportedResult, Maker};
 pub use topologies::{Pairing, TopologyDescription, TopologyNote, foreign_note, set_up_notes};
 
 /// The built-in kernel that fills the fields that it writes from an export. Its configuration is

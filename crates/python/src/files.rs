@@ -22,7 +22,6 @@ use stencil_paths::{
 
 use crate::aside::Aside;
 use crate::convert::{BadInput, blocking, on_signal};
-use crate::exported_results::ExportedResults;
 use crate::fence::Fence;
 
 /// So many of the paths that the process has changed last are remembered.
@@ -114,7 +113,6 @@ struct Uses {
     has_opened_protected_job: bool,
     spared: Spared,
     aside: Aside,
-    exported: ExportedResults,
     changes: VecDeque<(String, Change)>,
     /// The paths changed since they were last taken, each with whether it was only added to.
     recent: BTreeMap<String, bool>,
@@ -172,11 +170,6 @@ impl Uses {
     /// Why the script may not make this use, if it may not.
     fn denial(&mut self, path: &str, access: FileAccess) -> Option<String> {
         if !self.is_denied(path, access) {
-            let is_kept = !self.exported.is_empty()
-                && self.watches().all(|it| it.is_in_set_up() && !it.is_in_output(path));
-            if is_kept && !self.exported.before_use(path, access) {
-                return Some(denial(path));
-            }
             return self.spared.denial(path.as_ref(), access, self.finished.is_none());
         }
         if self.finished.is_some() {
@@ -456,9 +449,8 @@ impl Files {
             let cluster = client::Cluster::connect(cluster)?;
             cluster.with_interrupt(crate::convert::on_signal()).results(name, is_repeated)
         };
-        let mut results = blocking(ask)?;
+        let results = blocking(ask)?;
         let mut uses = self.shared.lock();
-        uses.exported = ExportedResults::taken_from(&mut results);
         uses.finished = is_repeated.then(|| results.clone());
         uses.before_job.protect(results);
         Ok(())
@@ -497,19 +489,6 @@ impl Files {
     #[staticmethod]
     fn close_unneeded_descriptors() {
         unobserved(Reading::close_unneeded);
-    }
-
-    #[getter]
-    fn has_exported_results(&self) -> bool {
-        !self.shared.lock().exported.is_empty()
-    }
-
-    fn exported_results_due(&self, of_outputs: bool) -> PyResult<BTreeMap<String, PathBuf>> {
-        Ok(self.shared.lock().exported.due(of_outputs)?)
-    }
-
-    fn forget_exported_results(&self) {
-        self.shared.lock().exported = ExportedResults::default();
     }
 
     fn set_removed_aside(&self, is_wanted: bool) {

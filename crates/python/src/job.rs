@@ -592,11 +592,6 @@ impl Job {
         Ok(labels.collect())
     }
 
-    fn follow_exported_results(&self) -> PyResult<()> {
-        self.driver()?.job.follow_exported_results();
-        Ok(())
-    }
-
     fn is_before_exported_loop(&self) -> PyResult<bool> {
         Ok(self.driver()?.job.is_before_exported_loop())
     }

@@ -8,7 +8,6 @@ mod cluster;
 mod command;
 mod convert;
 mod export;
-mod exported_results;
 mod fence;
 mod files;
 mod guards;

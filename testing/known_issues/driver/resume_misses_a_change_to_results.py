@@ -1,7 +1,7 @@
 """A job is exported and resumed, and gives another answer than an unbroken run.
 
 Give `listing` for a driver that counts its tasks' files, `kernel` for a set-up launch that begins
-their log anew, or `plain` for a script that does so under plain `python`.
+their log anew, `script` for a script that does so, or `plain` for that under plain `python`.
 With --control the job is not interrupted.
 """
 
@@ -20,7 +20,7 @@ def note(name, mode, text):
         file.write(str(text))
 
 os.makedirs("out", exist_ok=True)
-if "plain" in sys.argv:
+if {"plain", "script"} & {*sys.argv}:
     note("log", "w", "")
 with stencil.Job("sea") as job:
     u, state = job.grid((2,), (1,)).field("u"), stencil.State(counts="")

@@ -277,7 +277,14 @@ fn written_by_strangers() -> BTreeSet<PathBuf> {
             FDTarget::Path(path) if !path.starts_with("/dev/null") => Some(path),
             _ => None,
         }));
-        if !own.is_empty() && !std::iter::successors(Some(process), parent).any(is_worker) {
+        // One that is exiting has lost its environment and its arguments, but not yet its files.
+        let pid = process.pid;
+        let is_alive =
+            || Process::new(pid).and_then(|it| it.cmdline()).is_ok_and(|it| !it.is_empty());
+        if !own.is_empty()
+            && !std::iter::successors(Some(process), parent).any(is_worker)
+            && is_alive()
+        {
             paths.extend(own);
         }
     }

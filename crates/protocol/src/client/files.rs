@@ -94,8 +94,6 @@ pub enum ResultKind {
     Exempt,
     /// It is no result, and the driver of a job that has ended left this version there.
     Rewritten(Version),
-    /// The job that was exported. The number tells that export from others.
-    Exported(crate::export::Maker, u64),
 }
 
 /// The folders that an absolute path lies below, from the root down.

@@ -7,7 +7,6 @@
 
 mod access;
 mod exported;
-mod exported_results;
 #[cfg(any(test, fuzzing))]
 #[path = "tests/fuzzing.rs"]
 pub mod fuzzing;
@@ -171,7 +170,6 @@ impl Job {
         let lines =
             past.origin.iter().flat_map(|it| it.contents.description.kernels.get(LOAD_KERNEL));
         watch.exported.follow(lines.flatten(), tools.version);
-        self.follow_exported_results();
         let mut lost =
             changed.iter().find(|it| it.1 && watch.protects(&it.0)).map(|it| it.0.clone());
         if self.is_catching_up() {

@@ -25,7 +25,6 @@ pub struct FileWatch {
     has_compiled_code: AtomicBool,
     has_new_unobserved_code: AtomicBool,
     pub(super) exported: Exported,
-    pub(super) exported_results: super::exported_results::ExportedResults,
     pub(super) inherited: Inherited,
     pub(super) trail: Trail,
 }
@@ -39,7 +38,6 @@ impl FileWatch {
         if matches!(access, FileAccess::Update | FileAccess::Add) {
             self.exported.before_change_in_place(path);
         }
-        self.exported_results.before_use(path, access);
         self.inherited.before_use(path, access);
         self.trail.before_use(path, TrailUse::Of(access));
         let stamp = if access == FileAccess::Update { Stamp::of(path) } else { Stamp::default() };

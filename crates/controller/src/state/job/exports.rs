@@ -229,9 +229,7 @@ impl Job {
                 description.kernels.entry(kernel.name.clone()).or_default();
             hashes.insert(code_hash(kernel));
         }
-        let mut carried = self.files.ledger().carried_at(mark.record);
-        let resumed_from = self.exports.origin.as_ref().map(|it| &it.contents.description);
-        carried.extend(self.files.ledger().results_at(mark.record, resumed_from));
+        let carried = self.files.ledger().carried_at(mark.record);
         if !carried.is_empty() {
             description.kernels.insert(LOAD_KERNEL.into(), carried);
         }

@@ -101,15 +101,6 @@ impl Job {
         results
     }
 
-    /// The same for a script that has yet to open the job, with those of the job's export.
-    pub fn results_for_set_up(&self) -> Results {
-        let mut results = self.results();
-        if let Some(origin) = &self.exports.origin {
-            crate::state::parts::files::add_exported(&mut results, &origin.contents.description);
-        }
-        results
-    }
-
     /// Whether it orders nothing more until it has saved, since it has used so many paths.
     pub fn is_ledger_full(&self) -> bool {
         self.files.ledger().is_full(self.history.base.record, self.run.sequenced.record)

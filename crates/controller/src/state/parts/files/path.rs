@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use stencil_model::files::{FileChange, FileUse, Version};
 use stencil_model::{DriverUse, PartitionId, Serial};
 use stencil_protocol::client::{ResultKind, TaskUses};
-use stencil_protocol::export::Maker;
 
 use super::carried::Carried;
 use super::restored::Restored;
@@ -247,31 +246,6 @@ impl PathHistory {
         let is_done = |deed| self.place_of(deed).is_some();
         let is_named = is_done(Deed::Read) || self.carried.is_from_export();
         self.carried.line(path, place, is_done(Deed::Write)).filter(|_| is_named)
-    }
-
-    /// What had made it a result at `place`, given what the job's own export says.
-    pub fn maker_at(&self, place: u64, inherited: Option<Maker>) -> Option<Maker> {
-        let [_, added, written] = self.by_driver;
-        if self.is_tree {
-            Some(Maker::Output)
-        } else if self.changed_by_task() >= Some(written)
-            && let Some((since, version)) = self.carried.change_before(place)
-        {
-            version
-                .is_none_or(|it| it.file_len().is_some())
-                .then_some(Maker::Tasks { since, version })
-        } else if let Some(changed) = self.changed_in_loop.filter(|&it| it <= place) {
-            let is_log = self.last_task.is_none() && written < changed && changed <= added;
-            is_log.then_some(Maker::DriversLog)
-        } else {
-            inherited
-        }
-    }
-
-    /// Notes the length at which the tasks of a launch have found a log, before they added to it.
-    pub fn on_log_found(&mut self, len: u64) {
-        let is_longer = self.carried.exported_log_len().is_some_and(|it| it < len);
-        self.restored.has_repeats |= is_longer && self.by_driver[Deed::Add as usize] == 0;
     }
 
     pub fn last_used(&self) -> u64 {
