@@ -648,3 +648,4 @@ So a case that a file says remains may have ended, and a script that it names in
 - [A twin doubled a first call's large work array](twin-of-a-large-first-call.md)
 - [A twin's private log grew without bound](twins-log-grows.md)
 - [A rollback left an empty log where there had been none](rollback-leaves-an-empty-log.md)
+- [A resume could not tell graphs apart if its export lay beyond its restart point](points-graphs-lack-labels.md)

@@ -34,6 +34,11 @@ def test_its_messages_tell_which_it_is(cluster: Cluster, tmp_path: Path) -> None
     Model(cluster, tmp_path, WIRED_LATER).check("moved")
 
 
+def test_so_they_do_if_the_export_lies_beyond_its_point(cluster: Cluster, tmp_path: Path) -> None:
+    early = "    stencil.state._Pacer.is_due = lambda _, step: step in (0, 2)\n"
+    Model(cluster, tmp_path, "    import stencil.state\n" + early + WIRED_LATER).check("moved")
+
+
 def test_one_that_nothing_tells_from_a_new_one_is_refused(cluster: Cluster, tmp_path: Path) -> None:
     model = Model(cluster, tmp_path, WIRED_LATER, "first+bare")
     assert "which of the script's graphs" in model.resume("bare+before", code=2)[1]

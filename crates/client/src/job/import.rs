@@ -479,7 +479,14 @@ impl Job {
         if let Some(graph) = point.and_then(|point| point.graph.as_ref())
             && !import.compare(self.structure.schema()).is_ok_and(|it| it.is_retiled)
         {
-            let edit = import.edit_to(graph, &self.structure)?;
+            // A point's structure has no labels, so only the checkpoint's tells its graphs apart.
+            let mut graph = graph.clone();
+            let labelled = &import.origin.contents.description.graph.topologies;
+            for (topology, later) in graph.topologies.iter_mut().zip(labelled) {
+                topology.set_up.clone_from(&later.set_up);
+                topology.fields.clone_from(&later.fields);
+            }
+            let edit = import.edit_to(&graph, &self.structure)?;
             self.structure.apply(&Change::Edit(edit));
         }
         Ok(())
