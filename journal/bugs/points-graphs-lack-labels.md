@@ -8,4 +8,6 @@
 
 **Fix.** The resume takes the labels from the checkpoint's graphs, which have the same ids.
 
-**Test.** `test_so_they_do_if_the_export_lies_beyond_its_point`, in `python/tests/test_resumed_empty_graphs.py`.
+**What remains.** Such a resume is still refused if the script has a new field. The tests of graphs now say where their points lie, so that the load does not decide.
+
+**Test.** `test_so_is_one_whose_like_was_dropped`, in `python/tests/test_resumed_empty_graphs.py`. The expected failure there shows the rest.

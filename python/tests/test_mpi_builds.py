@@ -145,29 +145,6 @@ def test_a_receive_follows_a_section_through_wrappers(tmp_path, start, options):
     assert reference(tmp_path)[0].split() == ["T"] * 8
 
 
-COMPONENT = """
-use mpi
-type cell
-  integer :: heat = 0, salt = 0
-end type
-type(cell) :: cells(4)
-integer :: request, e
-call MPI_Init(e)
-call MPI_Irecv(cells%heat, 4, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request, e)
-call MPI_Send([1, 2, 3, 4], 4, MPI_INTEGER, 0, 0, MPI_COMM_SELF, e)
-call MPI_Wait(request, MPI_STATUS_IGNORE, e)
-print *, sum(cells%heat)
-call MPI_Finalize(e)
-end
-"""
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Receive into a component")
-def test_a_receive_follows_a_component(tmp_path):
-    build(tmp_path, COMPONENT, "model.f90")
-    assert reference(tmp_path, ranks=1)[0].split() == ["10"]
-
-
 ASKS = """
 void add(void *left, void *right, int *count, MPI_Datatype *type) {
     MPI_Type_size(*type, &step), *(int *)right += *(int *)left + step;

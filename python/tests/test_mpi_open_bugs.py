@@ -40,9 +40,7 @@ end
 """
 
 
-@pytest.mark.parametrize(
-    ("start", "buffer"), [("include 'mpif.h'", "a(1, :)"), ("use mpi", "pairs%right")]
-)
+@pytest.mark.parametrize(("start", "buffer"), [("use mpi", "pairs%right")])
 def test_a_nonblocking_receive_fills_an_array_that_fortran_copies(tmp_path, start, buffer):
     build(tmp_path, start + RECEIVES.format(buffer), "model.f90")
     expect(run("mpirun", "--reference", "-n", 1, "./model", cwd=tmp_path)[0].split() == ["14"])

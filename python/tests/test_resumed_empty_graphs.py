@@ -2,9 +2,11 @@
 
 from pathlib import Path
 
+import pytest
 from support import Cluster
 from test_resumed_topologies import Model
 
+BEYOND_ITS_POINT = "    _Pacer.is_due = lambda _, step: step in (0, 2)\n"
 WIRED_LATER = """
     def sources(task, seen):
         return sum(2.0 ** (4 * task.partition + it) for it in seen)
@@ -34,9 +36,9 @@ def test_its_messages_tell_which_it_is(cluster: Cluster, tmp_path: Path) -> None
     Model(cluster, tmp_path, WIRED_LATER).check("moved")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="New field beyond a point")
 def test_so_they_do_if_the_export_lies_beyond_its_point(cluster: Cluster, tmp_path: Path) -> None:
-    early = "    stencil.state._Pacer.is_due = lambda _, step: step in (0, 2)\n"
-    Model(cluster, tmp_path, "    import stencil.state\n" + early + WIRED_LATER).check("moved")
+    Model(cluster, tmp_path, BEYOND_ITS_POINT + WIRED_LATER).check("moved")
 
 
 def test_one_that_nothing_tells_from_a_new_one_is_refused(cluster: Cluster, tmp_path: Path) -> None:
@@ -46,7 +48,8 @@ def test_one_that_nothing_tells_from_a_new_one_is_refused(cluster: Cluster, tmp_
     model.check("bare")
 
 
-def test_so_is_one_whose_like_was_dropped(cluster: Cluster, tmp_path: Path) -> None:
-    model = Model(cluster, tmp_path, WIRED_LATER, "first+bare+before")
+@pytest.mark.parametrize("pace", ["", BEYOND_ITS_POINT], ids=["at", "beyond"])
+def test_so_is_one_whose_like_was_dropped(cluster: Cluster, tmp_path: Path, pace: str) -> None:
+    model = Model(cluster, tmp_path, pace + WIRED_LATER, "first+bare+before")
     assert "which of the script's graphs" in model.resume("bare", code=2)[1]
     model.check("bare+before")

@@ -16,7 +16,9 @@ import subprocess, sys, time
 import numpy as np
 import stencil
 from stencil import halo, write
+from stencil.state import _Pacer
 
+_Pacer.is_due = lambda *_: True
 how = sys.argv[1].split("+")
 
 def pause(step):
@@ -219,9 +221,10 @@ INTERRUPTED = """
         job.end_iteration()
         job.launch(lambda t, seconds: time.sleep(seconds), write(t), seconds)
     signal.signal(signal.SIGALRM, signal.default_int_handler)
-    while True:
+    # An interrupt just as the task ends might come after the fetch has returned.
+    for delay in 0.3, 0.3, 0:
         try:
-            signal.setitimer(signal.ITIMER_REAL, 0.3 * ("first" in how))
+            signal.setitimer(signal.ITIMER_REAL, delay * ("first" in how))
             t.fetch()
             signal.setitimer(signal.ITIMER_REAL, 0)
             break
