@@ -30,5 +30,5 @@ pub use library::{
 pub use observer::{Handler, Observer};
 pub use reading::Reading;
 pub use shadow::private_place;
-pub use versions::{HASHED_BYTES_MAX, Versions};
+pub use versions::{HASHED_BYTES_MAX, Versions, has_data};
 pub use wire::{Access, Answer, Call, Notice};

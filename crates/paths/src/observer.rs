@@ -36,6 +36,11 @@ pub trait Handler: Send + 'static {
         false
     }
 
+    /// Whether to deny the removal of an exempt path, which may lie among results.
+    fn spares(&mut self, _path: &Path) -> bool {
+        false
+    }
+
     /// Hears a notice from the process `pid`. The result matters only for a [`Notice::Message`]
     /// and a [`Notice::Adding`].
     fn on_notice(&mut self, _notice: Notice<'_>, _pid: u32) -> bool {
@@ -181,6 +186,9 @@ fn decide(call: &RawCall<'_>, given: &Path, pid: u32, handler: &mut dyn Handler)
     let is_ignored = |it: &Path| is_unwatched(it) && !(hears_exempt && may_hold_data(it));
     // A cache in the home folder stays exempt if it is a link to another disk.
     let is_plain = !given.components().any(|it| it == Component::ParentDir);
+    if access == Access::Remove && is_ignored(given) && handler.spares(given) {
+        return Answer::Deny(libc::EACCES);
+    }
     if !given.is_absolute() || (is_plain && is_ignored(given)) {
         return Answer::Proceed;
     }

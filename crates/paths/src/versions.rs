@@ -102,6 +102,13 @@ fn clock_tick(status: &Metadata) -> Duration {
     Duration::from_millis(if status.ctime_nsec() == 0 { 2000 } else { 20 })
 }
 
+/// Whether a file, a link or a folder is at `path`, and is not empty.
+pub fn has_data(path: &str) -> bool {
+    let has_entries = || fs::read_dir(path).is_ok_and(|mut it| it.next().is_some());
+    fs::symlink_metadata(path)
+        .is_ok_and(|it| if it.is_dir() { has_entries() } else { it.len() > 0 })
+}
+
 fn names(folder: &Path) -> io::Result<Version> {
     let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name()));
     let mut names = names.collect::<io::Result<Vec<_>>>()?;

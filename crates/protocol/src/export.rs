@@ -4,6 +4,7 @@
 //! format. To rename one in the code, keep the old name with `#[serde(rename)]`. It uses only plain
 //! numbers and strings, so that no change to the model's types can reach the format.
 
+mod results;
 mod topologies;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,11 +17,10 @@ use stencil_model::{
     Schema, Structure, Tile, Tiled, Topology, TopologyId,
 };
 
+pub use results::ExportedResult;
+/// Its configuration is [`crate::client::Origin::loader_config`].
+pub use stencil_model::results::LOAD_KERNEL;
 pub use topologies::{Pairing, TopologyDescription, TopologyNote, foreign_note, set_up_notes};
-
-/// The built-in kernel that fills the fields that it writes from an export. Its configuration is
-/// [`crate::client::Origin::loader_config`].
-pub const LOAD_KERNEL: &str = "load export";
 
 /// Everything in an export but the fields' data and the whole pages of its record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

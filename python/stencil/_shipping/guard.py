@@ -5,12 +5,16 @@ has its imports pointed at it.
 """
 
 import os
+import subprocess
 import sys
 from importlib.machinery import ExtensionFileLoader
 from types import ModuleType
 from typing import Any
 
 from stencil import _native
+
+_ENVIRONMENT_AT = 5
+"""Its position among the arguments of `_posixsubprocess.fork_exec`."""
 
 
 class Guard:
@@ -23,6 +27,19 @@ class Guard:
         for variable in self._variables.items():
             # Programs inherit it, but the script's own view of its variables stays as it is.
             os.putenv(*variable)
+        self._starters = {it: vars(subprocess)[it] for it in ("_fork_exec", "_USE_POSIX_SPAWN")}
+        vars(subprocess).update(_fork_exec=self._start_program, _USE_POSIX_SPAWN=False)
+
+    def _start_program(self, *arguments: Any) -> Any:
+        """Adds the variables to an environment that the script gives to a program."""
+        if (given := arguments[_ENVIRONMENT_AT]) is not None:
+            own = {os.fsencode(name): os.fsencode(it) for name, it in self._variables.items()}
+            theirs = dict(it.split(b"=", 1) for it in given)
+            preloaded = own[b"LD_PRELOAD"].split(b":")[0], theirs.get(b"LD_PRELOAD")
+            own[b"LD_PRELOAD"] = b":".join(filter(None, preloaded))
+            given = [*map(b"=".join, (theirs | own).items())]
+        before, after = arguments[:_ENVIRONMENT_AT], arguments[_ENVIRONMENT_AT + 1 :]
+        return self._starters["_fork_exec"](*before, given, *after)
 
     def cover_compiled_code(self) -> None:
         """Covers what has been loaded so far, and each extension module from now on."""
@@ -44,6 +61,7 @@ class Guard:
 
     def lift(self) -> None:
         """Leaves the protection to the job."""
+        vars(subprocess).update(self._starters)
         for name in self._variables:
             os.putenv(name, os.environ[name]) if name in os.environ else os.unsetenv(name)
         for library, handle in self._handles.items():

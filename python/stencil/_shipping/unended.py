@@ -1,4 +1,4 @@
-"""Remembers which job a command has left unended, so that its next run knows that from its start.
+"""Remembers which jobs a script has left unended, so that its next run knows that from its start.
 
 A script may clear old results before it says which job it drives. Only `stencil run --name` says so
 earlier.
@@ -9,6 +9,7 @@ import json
 import os
 import sys
 import time
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,33 +22,65 @@ _file: Path | None = None
 _noted: str | None = None
 
 
-def find() -> tuple[str, str] | None:
-    """The cluster's folder and the job's name, if this command's last run did not see that end.
+def find() -> dict[str, set[str]]:
+    """By their cluster's folder, the names of the jobs that the script may be about to continue.
 
     Call it as the script begins.
     """
+    found: dict[str, set[str]] = {}
+    for notes in _left_by_script(), _resumed():
+        with suppress(OSError, RuntimeError, Error):
+            for cluster, name in notes:
+                found.setdefault(cluster, set()).add(name)
+    return found
+
+
+def _left_by_script() -> Iterator[tuple[str, str]]:
+    """Those whose end a run of this script in this folder did not see, whatever its arguments."""
     global _file
-    with suppress(OSError, RuntimeError, ValueError, Error):
-        cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
-        command = ascii((os.getcwd(), sys.argv, os.environ.get("STENCIL_CLUSTER")))
-        if (script := "".join(map(str, sys.argv[:1]))).endswith(".py") and is_users_file(script):
-            _file = cache / "stencil/unended" / hashlib.sha256(command.encode()).hexdigest()
-        if _file and _file.exists():
-            _native.private_folder(_file.parent)
-            cluster, name = json.loads(_file.read_text())
-            return cluster, name
-    return None
+    if not ((script := "".join(map(str, sys.argv[:1]))).endswith(".py") and is_users_file(script)):
+        return
+    folder = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "stencil/unended")
+    key = _digest(os.getcwd(), os.path.abspath(script), os.environ.get("STENCIL_CLUSTER"))
+    _file = folder / f"{key}-{_digest(sys.argv[1:])}"
+    for note in folder.glob(f"{key}-*"):
+        _native.private_folder(folder)
+        with suppress(OSError, ValueError):
+            cluster, name = json.loads(note.read_text())
+            yield cluster, name
+
+
+def _resumed() -> Iterator[tuple[str, str]]:
+    """Those that `stencil resume` has made, and that no script has opened."""
+    if cluster := os.environ.get("STENCIL_CLUSTER"):
+        for _, name in _notes_of_resumes(Path(cluster)):
+            yield os.path.abspath(cluster), name
+
+
+def _notes_of_resumes(cluster: Path) -> Iterator[tuple[Path, str]]:
+    for note in cluster.glob("trails/*.resumed"):
+        with suppress(OSError, ValueError):
+            yield note, note.read_text()
+
+
+def _digest(*parts: object) -> str:
+    return hashlib.sha256(ascii(parts).encode()).hexdigest()
 
 
 def note_opened(cluster: Path, name: str) -> None:
     """Notes the job, unless an earlier one of this process is still open."""
     global _noted
+    for note in (note for note, it in _notes_of_resumes(cluster) if it == name):
+        with suppress(OSError):
+            note.unlink()
     with suppress(OSError, Error):
         if _file and _noted is None:
             _native.private_folder(_file.parent)
-            _file.write_text(json.dumps([str(cluster), _noted := name]))
+            _file.write_text(text := json.dumps([str(cluster), _noted := name]))
+            alike = {*_file.parent.glob(_file.name.partition("-")[0] + "-*")} - {_file}
             for other in _file.parent.iterdir():
-                if other.stat().st_mtime < time.time() - _KEPT_S:
+                is_superseded = other in alike and other.read_text() == text
+                if is_superseded or other.stat().st_mtime < time.time() - _KEPT_S:
                     other.unlink()
 
 

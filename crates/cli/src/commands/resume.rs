@@ -1,5 +1,6 @@
 //! `stencil resume`, and the `--resume-from` of the commands that run a job.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
@@ -30,6 +31,9 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     let cluster = args.cluster.connect()?;
     let resumed = resume(&cluster, &args.from, args.name.as_deref(), &args.key, context)?;
     let Resumed { name, folder, iteration, .. } = &resumed;
+    if !resumed.has_advanced {
+        _ = announce_to_scripts(&args.cluster.folder, name);
+    }
     context.emit(
         &json!({ "job": name, "iteration": iteration, "folder": folder }),
         || match resumed.has_advanced {
@@ -40,6 +44,15 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         },
     );
     Ok(())
+}
+
+/// Leaves the job's name where a script under plain `python` finds it as it starts, and so protects
+/// the export's results before it opens the job (`python/stencil/_shipping/unended.py`).
+fn announce_to_scripts(cluster: &Path, name: &str) -> std::io::Result<()> {
+    let key = BuildHasherDefault::<DefaultHasher>::default().hash_one(name);
+    let folder = cluster.join("trails");
+    std::fs::create_dir_all(&folder)?;
+    std::fs::write(folder.join(format!("{key:016x}.resumed")), name)
 }
 
 /// Lets a command's job begin from an export.

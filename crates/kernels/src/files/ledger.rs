@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use stencil_model::files::{FileChange, FileUse, Lineage, Prior, Undoing, Version};
+use stencil_model::results::ExportedResults;
 use stencil_model::{PartitionId, Task};
 use stencil_paths::{Access, Answer, HASHED_BYTES_MAX, Versions};
 
@@ -37,6 +38,7 @@ pub struct JobFiles {
     undo: Arc<undo::Shared>,
     /// One more than the attempt whose tasks must first undo the changes of earlier ones, or zero.
     unrestored: AtomicU64,
+    exported_results: Mutex<ExportedResults>,
 }
 
 impl JobFiles {
@@ -45,6 +47,10 @@ impl JobFiles {
         if !undoing.folders.is_empty() {
             self.unrestored.store(u64::from(attempt) + 1, Relaxed);
         }
+    }
+
+    pub fn protect_from_set_up(&self, results: &ExportedResults) {
+        self.exported_results.lock().clone_from(results);
     }
 
     /// Whether the job's kernels can serve this next attempt, as they then will.
@@ -124,6 +130,14 @@ impl Context {
         undo.fence.confirm_if_stale(undo.lineage)?;
         // If it is closed already, the call is better diverted than left to fail.
         gate.check().map(|()| Answer::Through(gate))
+    }
+
+    /// Whether this call could destroy a result that the job's export names.
+    pub fn endangers_export(&self, access: Access, path: &Path) -> bool {
+        let is_removal = matches!(access, Access::Remove | Access::MoveAway);
+        let (results, path) = (&self.job.exported_results, path.to_string_lossy());
+        (is_removal || matches!(access, Access::Replace | Access::Update))
+            && results.lock().is_at_stake(&path, is_removal, stencil_paths::has_data)
     }
 
     pub fn hold(&mut self, path: &Path) -> io::Result<()> {

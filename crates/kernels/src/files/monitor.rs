@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use stencil_forensics::tripwire;
 use stencil_model::files::Lineage;
+use stencil_model::results::is_past_set_up;
 use stencil_model::{KernelError, PartitionId, Schema};
 use stencil_paths::{Access, Answer, Call, Notice};
 
@@ -201,6 +202,16 @@ impl Monitor {
         if answer != Answer::Proceed || !access.is_change() {
             return Ok(answer);
         }
+        if self.context.endangers_export(access, path) && !self.schema().is_none_or(is_past_set_up)
+        {
+            self.refuse(format!(
+                "the job is being resumed, so its set-up may not remove or overwrite `{}`: that \
+                 holds results from before the export. Write it only if it does not exist, or move \
+                 it away, and resume again",
+                path.display()
+            ));
+            return Ok(Answer::Deny(libc::EACCES));
+        }
         if self.has_unseen_changes {
             self.context.hold(path)?;
         }
@@ -354,10 +365,13 @@ impl Monitor {
         self.why_lost = why;
     }
 
-    pub fn begin_set_up(&mut self, key: u64, occasion: Occasion) {
+    fn schema(&self) -> Option<&Schema> {
         // SAFETY: `run_task` borrows it for as long as it is set, and unsets it under the lock.
-        let schema = self.schema.map(|at| unsafe { &*std::ptr::with_exposed_provenance(at) });
-        let kept = schema.filter(|_| occasion != Occasion::Launch);
+        self.schema.map(|at| unsafe { &*std::ptr::with_exposed_provenance(at) })
+    }
+
+    pub fn begin_set_up(&mut self, key: u64, occasion: Occasion) {
+        let kept = self.schema().filter(|_| occasion != Occasion::Launch);
         let kept = kept.and_then(|schema| KeptFiles::find(schema, key));
         let ledger = kept.is_none().then(Ledger::default);
         let repeat =

@@ -35,6 +35,8 @@ pub(super) struct Exported(Mutex<BTreeMap<String, (Stage, VersionOf)>>);
 impl Exported {
     /// Follows the absolute path with which each of an export's lines ends.
     pub fn follow<'a>(&self, lines: impl Iterator<Item = &'a String>, version: VersionOf) {
+        let lines =
+            lines.filter(|it| stencil_protocol::export::ExportedResult::parse(it).is_none());
         let paths = lines.filter_map(|it| it.get(it.find('/')?..));
         self.0.lock().extend(paths.map(|it| (it.into(), (Stage::Unchanged, version))));
     }

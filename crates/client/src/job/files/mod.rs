@@ -7,6 +7,7 @@
 
 mod access;
 mod exported;
+mod exported_results;
 #[cfg(any(test, fuzzing))]
 #[path = "tests/fuzzing.rs"]
 pub mod fuzzing;
@@ -167,9 +168,22 @@ impl Job {
         self.files.tools = tools;
         self.files.known.unobserved_since_ms = unobserved_since_ms;
         watch.protect(past.results.clone());
+        if let Some((path, _)) =
+            changed.iter().find(|it| it.1 && watch.has_lost_exported(&it.0, tools))
+        {
+            return self.refuse(format!(
+                "the script has removed or replaced `{path}`, which held results from before the \
+                 export. Clear results before the first run, and not in the script; `stencil run \
+                 --resume-from` protects them. Restore the file if you can, and run the mended \
+                 script again"
+            ));
+        }
         let lines =
             past.origin.iter().flat_map(|it| it.contents.description.kernels.get(LOAD_KERNEL));
         watch.exported.follow(lines.flatten(), tools.version);
+        if let Some(origin) = &past.origin {
+            watch.exported_versions.follow(&origin.contents.description, tools.version);
+        }
         let mut lost =
             changed.iter().find(|it| it.1 && watch.protects(&it.0)).map(|it| it.0.clone());
         if self.is_catching_up() {
@@ -324,6 +338,7 @@ impl Job {
         } else {
             self.follow_record(Cause::File)?;
         }
+        self.review_exported_results();
         self.check_as_left(path, access)?;
         if self.on_cluster.is_some() {
             self.state_uses()?;
@@ -362,6 +377,7 @@ impl Job {
             self.note(FileNote::Unobserved { known: self.files.known.until, is_lasting: false });
         }
         self.release_inputs();
+        self.review_exported_results();
         if !is_observed && !self.is_repeating() {
             self.files.watch.exported.before_unobserved_program();
         }
@@ -443,6 +459,7 @@ impl Job {
         self.end_lasting_uses()?;
         self.learn_of_files();
         self.check_held_files()?;
+        self.review_exported_results();
         let files = &mut self.files;
         files.may_be_running = false;
         if std::mem::replace(&mut files.ordered_until, files.known.until) < files.known.until {
@@ -504,10 +521,18 @@ impl Job {
 
     /// Lets the script change the files that it has now caught up with.
     pub(super) fn review_results(&mut self, has_skipped: bool) {
+        self.review_exported_results();
         if !self.is_catching_up() {
-            self.files.watch.protect(Default::default());
+            self.files.watch.release_results();
         } else if has_skipped {
             self.files.watch.on_skipped();
+        }
+    }
+
+    /// The same for the results that its export names.
+    pub(super) fn review_exported_results(&self) {
+        if self.origin().is_some() && !self.is_behind_export() {
+            self.files.watch.release_exported_results();
         }
     }
 

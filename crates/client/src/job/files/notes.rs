@@ -68,6 +68,7 @@ impl Job {
             }
             self.check_not_outdated(&path, access)?;
             self.check_as_left(&path, access)?;
+            self.check_as_exported(&path, access)?;
             self.check_no_repeats(&path, access)?;
             let is_stated = is_change && place.is_none() && self.id().is_some();
             let exported = &self.files.watch.exported;
@@ -247,8 +248,8 @@ impl Job {
             return Ok(());
         }
         self.refuse(format!(
-            "the script reads `{path}`, which holds some lines twice: a rollback could not tell its \
-             tasks' lines from others. Read it only once the job has ended, or give each partition \
+            "the script reads `{path}`, which holds some lines twice: a rollback or a resume could \
+             not tell its tasks' lines from others. Read it only once the job has ended, or give each partition \
              a file to which nothing else adds. The job is kept; run the mended script again"
         ))
     }

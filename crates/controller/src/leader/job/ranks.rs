@@ -361,6 +361,7 @@ impl Ranks {
         let (schema, templates) = (joining.schema.clone(), joining.templates.clone());
         let (assignment, position) = (job.assignment(id), batch.from);
         let (incarnation, debugging) = (job.incarnation, job.debugging());
+        let exported_results = job.results_kept_from(&schema);
         let join = Box::new(Join {
             assignment,
             incarnation,
@@ -372,6 +373,7 @@ impl Ranks {
             umask: job.spec.umask.clone(),
             began_ms: job.run.placed_ms,
             undoing: job.files.ledger().undoing.clone(),
+            exported_results,
         });
         self.tell(id, ToWorker::Join(join), out);
         self.views.entry(id).and_modify(|view| {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use stencil_model::results::{ExportedResults, Maker, is_past_set_up};
 use stencil_model::{Arg, FieldId, Iteration, PartitionId, RestartPoint, ValueId};
 use stencil_protocol::JobId;
 use stencil_protocol::client::{
@@ -70,6 +71,16 @@ impl Job {
         }
         job.exports.begin_import(origin);
         Ok(job)
+    }
+
+    pub(super) fn exported_results(&self) -> impl Iterator<Item = (String, Maker)> {
+        let all = self.exports.origin.iter().flat_map(|it| it.contents.description.results());
+        all.map(|it| (it.path.into(), it.maker))
+    }
+
+    /// What a worker that begins with this schema must keep from the tasks of a resumed set-up.
+    pub fn results_kept_from(&self, schema: &stencil_model::Schema) -> ExportedResults {
+        if is_past_set_up(schema) { Default::default() } else { self.exported_results().collect() }
     }
 
     /// Whether it was made from an export, and nobody has come to drive it yet.
@@ -229,7 +240,12 @@ impl Job {
                 description.kernels.entry(kernel.name.clone()).or_default();
             hashes.insert(code_hash(kernel));
         }
-        let carried = self.files.ledger().carried_at(mark.record);
+        let mut carried = self.files.ledger().carried_at(mark.record);
+        let resumed_from = self.exports.origin.as_ref().map(|it| &it.contents.description);
+        // With no record to answer them, a resume runs the launches of its set-up again.
+        let set_up = history.first_point().filter(|_| description.record.is_none());
+        let places = set_up.map_or(0, |it| it.record)..mark.record;
+        carried.extend(self.files.ledger().results_of(places, resumed_from));
         if !carried.is_empty() {
             description.kernels.insert(LOAD_KERNEL.into(), carried);
         }

@@ -98,6 +98,12 @@ impl Job {
                 results.entry(path).or_insert(ResultKind::Rewritten(version));
             }
         }
+        for (path, maker) in self.exported_results() {
+            let kind = results.entry(path).or_insert(ResultKind::Exempt);
+            if *kind == ResultKind::Exempt {
+                *kind = ResultKind::Exported(maker);
+            }
+        }
         results
     }
 

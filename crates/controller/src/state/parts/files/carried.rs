@@ -4,7 +4,7 @@
 //! reads the file must find that, and not what the exported job went on to write.
 
 use serde::{Deserialize, Serialize};
-use stencil_model::files::{FileUse, Version};
+use stencil_model::files::{FileChange, FileUse, Version};
 
 /// A checkpoint is cut near the newest of a file's changes, so the ones in the middle can go.
 const VERSIONS_MAX: usize = 256;
@@ -28,6 +28,20 @@ pub(super) struct Carried {
 }
 
 impl Carried {
+    /// That of a log to which the exported job's tasks had only added.
+    pub fn of_exported_log(len: u64) -> Self {
+        Self { exported: Some(Version::File { len }), ..Self::default() }
+    }
+
+    pub fn exported_log_len(&self) -> Option<u64> {
+        if let Some(Version::File { len }) = self.exported { Some(len) } else { None }
+    }
+
+    /// The place from which the last change before `place` holds, and what it left.
+    pub fn change_before(&self, place: u64) -> Option<(u64, Option<Version>)> {
+        self.versions.iter().rfind(|it| (1..=place).contains(&it.0)).copied()
+    }
+
     pub fn is_from_export(&self) -> bool {
         self.exported.is_some()
     }
@@ -73,7 +87,10 @@ impl Carried {
         is_read: bool,
         saved: u64,
     ) -> Result<(), &'static str> {
+        // A job may go on without its earlier logs.
+        let is_new_log = self.exported_log_len() > used.found.and_then(Version::file_len);
         if is_read
+            && !is_new_log
             && self.exported.zip(used.found).is_some_and(|(it, found)| !it.agrees_with(found))
         {
             return Err(if self.is_input { "read" } else { "written" });
@@ -84,7 +101,18 @@ impl Carried {
             self.versions.push((0, used.found));
         }
         if used.change.is_some() {
-            self.on_change(used.serial.block + 1, used.left, saved);
+            let from = used.serial.block + 1;
+            let left = match used.change {
+                // The tasks that share a log are reported in no order.
+                Some(FileChange::Appended { len }) => {
+                    let by_others = self.change_before(from).filter(|it| it.0 == from);
+                    let len = by_others.and_then(|it| it.1?.file_len()).unwrap_or(0).max(len);
+                    used.left.or(Some(Version::File { len }))
+                }
+                Some(FileChange::MadeFolder) => Some(Version::Folder),
+                _ => used.left,
+            };
+            self.on_change(from, left, saved);
         }
         Ok(())
     }
@@ -92,7 +120,11 @@ impl Carried {
     fn on_change(&mut self, from: u64, version: Option<Version>, saved: u64) {
         self.exported = None;
         let index = self.versions.partition_point(|it| it.0 <= from);
-        self.versions.insert(index, (from, version));
+        let is_same = matches!(version, Some(Version::Contents { .. }))
+            && self.versions[..index].last().is_some_and(|it| it.0 > 0 && it.1 == version);
+        if !is_same {
+            self.versions.insert(index, (from, version));
+        }
         let begun = self.versions.partition_point(|it| it.0 <= saved);
         self.versions.drain(..begun.saturating_sub(1));
         if self.versions.len() > VERSIONS_MAX {

@@ -6,6 +6,7 @@
 //! what plain, serial execution gives. Places are offsets in the job's record.
 
 mod carried;
+mod exported;
 mod path;
 mod paths;
 mod restored;
@@ -17,8 +18,10 @@ use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
 use stencil_model::files::{FileChange, FileUse, Undoing, Version, conflict};
+use stencil_model::results::Maker;
 use stencil_model::{DriverUse, FileNote, KernelId, Schema, StatementId, folder_of};
 use stencil_protocol::client::{FileNews, InputFiles, KernelFiles, Results};
+use stencil_protocol::export::ExportedResult;
 
 use self::carried::Carried;
 use self::path::Deed;
@@ -128,6 +131,13 @@ impl Ledger {
         for used in uses.iter().filter(|it| it.change.is_some()) {
             *changers.entry((used.serial, &used.path)).or_default() += 1;
         }
+        let mut shortest = BTreeMap::new();
+        for used in uses.iter().filter(|it| matches!(it.change, Some(FileChange::Appended { .. })))
+        {
+            let len = used.prior.and_then(|it| it.version?.file_len()).unwrap_or(0);
+            shortest.entry(&used.path).and_modify(|it| *it = len.min(*it)).or_insert(len);
+        }
+        shortest.into_iter().for_each(|(path, len)| self.paths.entry(path).on_log_found(len));
         for used in uses.iter().filter(is_lasting) {
             let is_alone = changers.get(&(used.serial, &used.path)) < Some(&2);
             self.check_restored(used, name(used), checkpoints, is_alone)?;
@@ -168,8 +178,8 @@ impl Ledger {
         );
         history.restored.on_task(used, checkpoints, how).map_err(|why| match why {
             Unrestored::Repeats => format!(
-                "kernel `{kernel}` reads `{path}`, which holds some lines twice: a rollback could \
-                 not tell its tasks' lines from others. Give each partition a file to which nothing \
+                "kernel `{kernel}` reads `{path}`, which holds some lines twice: a rollback or a \
+                 resume could not tell its tasks' lines from others. Give each partition a file to which nothing \
                  else adds. {START_AGAIN}"
             ),
             Unrestored::Differs(version) => {
@@ -396,6 +406,11 @@ impl Ledger {
         for (path, carried) in lines.iter().filter_map(|line| Carried::parse(line)) {
             self.paths.entry(path).carried = carried;
             self.paths.pin(path);
+        }
+        for result in lines.iter().filter_map(|line| ExportedResult::parse(line)) {
+            if let Maker::Tasks { version: Some(Version::File { len }), .. } = result.maker {
+                self.paths.entry(result.path).carried = Carried::of_exported_log(len);
+            }
         }
     }
 

@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::files::{FileChange, FileUse, Version};
+use stencil_model::results::Maker;
 use stencil_model::{DriverUse, PartitionId, Serial};
 use stencil_protocol::client::{ResultKind, TaskUses};
 
@@ -246,6 +247,33 @@ impl PathHistory {
         let is_done = |deed| self.place_of(deed).is_some();
         let is_named = is_done(Deed::Read) || self.carried.is_from_export();
         self.carried.line(path, place, is_done(Deed::Write)).filter(|_| is_named)
+    }
+
+    /// What had made it a result at `place`, given what the job's own export says.
+    pub fn maker_at(&self, place: u64, inherited: Option<Maker>) -> Option<Maker> {
+        let [_, added, written] = self.by_driver;
+        let in_loop = self.changed_in_loop.filter(|&it| it <= place);
+        if self.is_tree {
+            Some(Maker::Output)
+        } else if self.changed_by_task().is_some_and(|it| it >= written || written > place)
+            && let Some((since, version)) = self.carried.change_before(place)
+        {
+            let exists = version.is_none_or(|it| it.file_len().is_some());
+            exists.then_some(Maker::Tasks { since, version: version.filter(|_| added < since) })
+        } else if self.last_task.is_none() && in_loop.is_some_and(|it| written < it && it <= added)
+        {
+            Some(Maker::DriversLog)
+        } else {
+            let own = (self.is_pinned && written > 0).then_some(Maker::Driver);
+            inherited.filter(|_| in_loop.is_none_or(|it| written < it)).or(own)
+        }
+    }
+
+    /// Notes the length at which the tasks of a launch have found a log, before they added to it.
+    pub fn on_log_found(&mut self, len: u64) {
+        let is_longer = self.carried.exported_log_len().is_some_and(|it| it < len);
+        // The resumed script may have added a banner.
+        self.restored.has_repeats |= is_longer && self.task_uses().changed_by_driver == 0;
     }
 
     pub fn last_used(&self) -> u64 {

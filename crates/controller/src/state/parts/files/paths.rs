@@ -51,6 +51,10 @@ impl Paths {
         self.remembered.iter()
     }
 
+    pub fn folders_of_forgotten_results(&self) -> impl Iterator<Item = &str> {
+        self.summaries.iter().filter(|it| it.1.task_uses().changed.is_some()).map(|it| &**it.0)
+    }
+
     pub fn histories_mut(&mut self) -> impl Iterator<Item = &mut PathHistory> {
         self.remembered.values_mut().chain(self.summaries.values_mut())
     }
