@@ -111,7 +111,9 @@ DENIED = "holds results from before the export"
     ],
     indirect=["run"],
 )
-def test_a_set_up_wipes_none(run: Run, cluster: Cluster, tmp_path: Path, how: str, case: str) -> None:
+def test_a_set_up_wipes_none(
+    run: Run, cluster: Cluster, tmp_path: Path, how: str, case: str
+) -> None:
     run(WIPING[case], "die3", code=9)
     move_on(cluster, tmp_path)
     is_refused = how == "run" and case in ("archive", "series")
@@ -120,7 +122,9 @@ def test_a_set_up_wipes_none(run: Run, cluster: Cluster, tmp_path: Path, how: st
 
 
 @pytest.mark.parametrize("case", SOUND)
-def test_a_sound_script_resumes_twice(run: Run, cluster: Cluster, tmp_path: Path, case: str) -> None:
+def test_a_sound_script_resumes_twice(
+    run: Run, cluster: Cluster, tmp_path: Path, case: str
+) -> None:
     for word in "die3", "die4":
         run(SOUND[case], word, code=9)
         move_on(cluster, tmp_path)

@@ -463,7 +463,9 @@ def _deny(why: str | None) -> None:
         raise Denied(why)
 
 
-def _on_use(given: str, access: file_events.Access, event: str, by: FrameType | None, keeps_contents: bool) -> None:
+def _on_use(
+    given: str, access: file_events.Access, event: str, by: FrameType | None, keeps_contents: bool
+) -> None:
     _thread.last_path = None
     if not _jobs and access in ("look", "list"):
         if left_behind.has_any() and _is_scripts(by) and (path := _files.resolve(given, True)):

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
+use stencil_model::DriverUse;
 use stencil_model::files::Version;
 use stencil_model::results::Maker;
 use stencil_protocol::export::Description;
@@ -51,6 +52,15 @@ impl Job {
     /// Whether the script is still where the exported one has been: in its set-up or in repeated steps.
     pub(super) fn is_behind_export(&self) -> bool {
         self.is_before_exported_loop() || self.session().is_some_and(|it| it.has_entries_ahead())
+    }
+
+    /// States an addition to a result that would go unstated, since the driver is catching up. The
+    /// job would otherwise take those lines for repeats.
+    pub(super) fn state_addition_to_exported(&mut self, path: &str) {
+        let is_named = self.files.watch.exported_versions.0.lock().contains_key(path);
+        if is_named && !self.has_gone_beyond_export() {
+            self.state_use(path.into(), DriverUse::Added(None));
+        }
     }
 
     /// Refuses a driver that has read another version than the exported job's did, or would have.

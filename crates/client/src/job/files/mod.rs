@@ -188,6 +188,7 @@ impl Job {
             changed.iter().find(|it| it.1 && watch.protects(&it.0)).map(|it| it.0.clone());
         if self.is_catching_up() {
             self.backend()?.wait_until(|session| session.has_heard())?;
+            changed.iter().filter(|it| !it.1).for_each(|it| self.state_addition_to_exported(&it.0));
             if let (None, Some(time_ms)) = (&lost, unobserved_since_ms) {
                 lost = self.destroyed_since(time_ms)?;
             }

@@ -97,6 +97,8 @@ impl Job {
                     self.count_repeat(&path, access);
                 }
                 self.state_use(path, how(version));
+            } else if access == FileAccess::Add {
+                self.state_addition_to_exported(&path);
             } else if !is_change {
                 let is_log = uses.changed.is_some() && access == FileAccess::Read;
                 read_result = read_result.or((uses.is_written || is_log).then(|| path.clone()));
@@ -284,7 +286,7 @@ impl Job {
         }
     }
 
-    fn state_use(&mut self, path: String, how: DriverUse) {
+    pub(super) fn state_use(&mut self, path: String, how: DriverUse) {
         let is_lasting = self.files.watch.is_lasting(&path, how);
         self.note(FileNote::Used { path, how, known: self.files.before_uses.until, is_lasting });
     }

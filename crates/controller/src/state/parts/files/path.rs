@@ -259,7 +259,9 @@ impl PathHistory {
             && let Some((since, version)) = self.carried.change_before(place)
         {
             let exists = version.is_none_or(|it| it.file_len().is_some());
-            exists.then_some(Maker::Tasks { since, version: version.filter(|_| added < since) })
+            let is_unchanged = |it: &Maker| matches!(*it, Maker::Tasks { version: old @ Some(Version::Contents { .. }), .. } if old == version);
+            let own = Maker::Tasks { since, version: version.filter(|_| added < since) };
+            inherited.filter(is_unchanged).or(exists.then_some(own))
         } else if self.last_task.is_none() && in_loop.is_some_and(|it| written < it && it <= added)
         {
             Some(Maker::DriversLog)
