@@ -50,7 +50,7 @@ pub struct Description {
     /// Its fields, in order of declaration.
     pub fields: Vec<FieldDescription>,
     /// For each name of a kernel, the hashes of all code that was declared under it. Under
-    /// [`LOAD_KERNEL`] are the hash, length and path of each file that tasks both wrote and read.
+    /// [`LOAD_KERNEL`] are lines that name files of the job, and the jobs that led to it.
     pub kernels: BTreeMap<String, BTreeSet<String>>,
     /// The newest restart point, if its driver made any.
     pub restart_point: Option<PointDescription>,

@@ -65,7 +65,24 @@ impl fmt::Display for ExportedResult<'_> {
     }
 }
 
+/// Begins the line that lists the jobs from which the exported one descends.
+const FOLLOWS: &str = "follows ";
+const EARLIER_JOBS_MAX: usize = 1024;
+
 impl Description {
+    /// The incarnations of its job and of those that led to it, the newest first.
+    pub fn jobs(&self) -> impl Iterator<Item = u64> {
+        let lines = self.kernels.get(LOAD_KERNEL).into_iter().flatten();
+        let earlier = lines.filter_map(|it| it.strip_prefix(FOLLOWS)).flat_map(|it| it.split(' '));
+        self.author.map(|[job, _]| job).into_iter().chain(earlier.filter_map(|it| it.parse().ok()))
+    }
+
+    /// The line by which the export of a job that was resumed from this one lists [`Self::jobs`].
+    pub fn line_for_successor(&self) -> String {
+        let jobs = Vec::from_iter(self.jobs().take(EARLIER_JOBS_MAX).map(|it| it.to_string()));
+        format!("{FOLLOWS}{}", jobs.join(" "))
+    }
+
     /// Exports of commit 820d77e4 and earlier name none.
     pub fn results(&self) -> impl Iterator<Item = ExportedResult<'_>> {
         self.kernels

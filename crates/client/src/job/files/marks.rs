@@ -196,8 +196,8 @@ pub(super) fn place_of_mark(
 #[derive(Debug)]
 pub(super) struct Stores {
     pub job: u64,
-    /// The job from whose export it was resumed.
-    pub exported: Option<u64>,
+    /// The job from whose export it was resumed, and then those that had led to that one.
+    pub exported: Vec<u64>,
     /// Gives the user's folder for the marks of the files in a folder.
     pub find: fn(&Path) -> Option<PathBuf>,
     /// A folder that links to each store, so that it can be deleted.
@@ -213,7 +213,7 @@ impl Stores {
     /// is known yet. An export outlasts its job, so this does too. Each path has only one.
     pub fn save_for_resumes(&self, path: &str, mark: &Mark, left: Option<u64>) -> io::Result<()> {
         let Some(file) = self.lasting_file_for(path) else { return Ok(()) };
-        let head = [self.job, self.exported.unwrap_or(self.job), left.unwrap_or(ABSENT)];
+        let head = [self.job, *self.exported.first().unwrap_or(&self.job), left.unwrap_or(ABSENT)];
         let words = [&head[..], &mark.words()].concat();
         save_words(&words, &file).or_else(|error| {
             make_folder(file.parent().ok_or(error)?)?;
@@ -221,16 +221,20 @@ impl Stores {
         })
     }
 
-    /// Whether `path` is as the exported job, or another resume of it, left it at `now` or later.
+    /// Whether `path` is as an exported job, or another resume of it, left it at `now` or later.
     /// A user who has edited it since has chosen that version.
     pub fn is_ahead_of_export(&self, path: &str, found: impl Fn() -> Found, now: u64) -> bool {
-        let load = |exported| {
+        let load = || {
             let [job, parent, left, mark @ ..] = load_words::<9>(&self.lasting_file_for(path)?)?;
-            [job, parent].contains(&exported).then(|| (left, Mark::from_words(mark), found()))
+            [job, parent]
+                .iter()
+                .any(|it| self.exported.contains(it))
+                .then(|| (left, Mark::from_words(mark), found()))
         };
-        self.exported.and_then(load).is_some_and(|(left, mark, found)| {
-            [ABSENT, found.digest].contains(&left) && mark.is_ahead(found, now)
-        })
+        !self.exported.is_empty()
+            && load().is_some_and(|(left, mark, found)| {
+                [ABSENT, found.digest].contains(&left) && mark.is_ahead(found, now)
+            })
     }
 
     pub fn lasting_file_for(&self, path: &str) -> Option<PathBuf> {

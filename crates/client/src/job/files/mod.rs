@@ -210,8 +210,8 @@ impl Job {
         self.learn_of_files();
         if let Some((folder, job)) = trail.zip(self.incarnation()) {
             let links = folder.with_extension("stores");
-            let author = past.origin.as_ref().and_then(|it| it.contents.description.author);
-            let exported = author.map(|[job, _]| job);
+            let exported =
+                past.origin.iter().flat_map(|it| it.contents.description.jobs()).collect();
             let stores = Stores { job: job.0, exported, find: tools.marks, links };
             let is_rerun = past.logged > StatementId::default();
             watch.trail.open(folder, stores, is_rerun, unobserved_since_ms);

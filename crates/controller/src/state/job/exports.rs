@@ -246,6 +246,7 @@ impl Job {
         let set_up = history.first_point().filter(|_| description.record.is_none());
         let places = set_up.map_or(0, |it| it.record)..mark.record;
         carried.extend(self.files.ledger().results_of(places, resumed_from));
+        carried.extend(resumed_from.map(Description::line_for_successor));
         if !carried.is_empty() {
             description.kernels.insert(LOAD_KERNEL.into(), carried);
         }
