@@ -44,7 +44,7 @@ fn a_job_that_hangs_again_and_again_waits_longer_each_time_and_finishes() {
         EventKind::Hung { reason } => reason.split(' ').find_map(|word| word.parse::<u32>().ok()),
         _ => None,
     });
-    assert_eq!(Vec::from_iter(waited), [60, 120, 240, 480]);
+    assert_eq!(Vec::from_iter(waited), [40, 80, 160, 320]);
     assert_eq!(conclude(world)["a job finishes"], 1);
 }
 
