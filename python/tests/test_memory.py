@@ -44,7 +44,7 @@ def test_wide_halos_and_a_save_together_keep_the_bound(tmp_path):
         u[3:-3, 3:-3] = u[:-6, 3:-3] + 1
 
     with (
-        Cluster(tmp_path / "cluster", cores=2) as cluster,
+        Cluster(tmp_path / "cluster", machines=3, cores=2) as cluster,
         stencil.Job("sea", cluster=cluster.folder, workers=1, checkpoint_every=2) as job,
     ):
         grid = job.grid((192, 192), (8, 8), halo=3, periodic=True, star=True)
