@@ -3,7 +3,7 @@
 use stencil_model::Statement;
 use stencil_programs::Call;
 use stencil_protocol::client::Request;
-use stencil_sim::{Micros, Mishap, ring_of_several_kernels};
+use stencil_sim::{Micros, Mishap, START_AGAIN_SEEDS, ring_of_several_kernels};
 
 use crate::*;
 
@@ -1075,7 +1075,18 @@ fn a_machine_with_a_slow_network_costs_no_rollback_though_iterations_are_long() 
 /// A leader does not start such a job again, which the balancer's tests check.
 #[test]
 fn a_job_that_takes_in_a_worker_on_a_slow_network_commits_within_the_bound() {
-    let mut world = World::new(Setup { task_time: 5 * MS, cores_max: 1, ..setup(0, 1) });
+    take_in_a_worker_on_a_slow_network(0);
+}
+
+/// The simulator forces the new start, which a leader chooses only for larger partitions.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_job_that_starts_again_on_a_slow_network_commits_within_the_bound() {
+    take_in_a_worker_on_a_slow_network(START_AGAIN_SEEDS);
+}
+
+fn take_in_a_worker_on_a_slow_network(seed: u64) {
+    let mut world = World::new(Setup { task_time: 5 * MS, cores_max: 1, ..setup(seed, 1) });
     world.run_for(2 * SECOND);
     world.add_job(JobSpec { balance: true, ..spec(NAME) }, ring(4, 3000), false);
     wait_for_task(&mut world, 500);
