@@ -30,6 +30,8 @@ set -euo pipefail
 [[ $# -gt 0 ]] || { echo "usage: sbatch [options] stencil.sbatch DRIVER-COMMAND..." >&2; exit 2; }
 
 export STENCIL=${STENCIL:-stencil}
+# A driver that submits its successor passes these on, but that one is no child of its.
+unset STENCIL_JOB_NAMER STENCIL_RESUMED
 # The members of a job array share a name in Slurm, but each is a run of its own.
 member=${SLURM_ARRAY_TASK_ID:+_$SLURM_ARRAY_TASK_ID}
 export STENCIL_JOB=$SLURM_JOB_NAME$member
@@ -367,18 +369,23 @@ prepare_export() {
 }
 
 export_periodically() {
-    local name listed jobs folder
-    local -A asked=()
+    local name listed jobs folder answer
+    local -A asked=() said=()
     while :; do
-        jobs=$("$STENCIL" jobs --json) || true
+        jobs=$("$STENCIL" jobs --json 2>/dev/null) || true
         mapfile -t listed < <(unfinished <<<"$jobs" | names)
         for name in "${listed[@]}"; do
             name=$(unescaped "$name")
-            [[ -z ${asked[$name]:-} ]] && folder=$(prepare_export "$name" "$jobs") || continue
-            if "$STENCIL" export "$name" "$folder" --every "$1"; then asked[$name]=1; fi
+            [[ -z ${asked[$name]:-} ]] || continue
+            if answer=$({ folder=$(prepare_export "$name" "$jobs") && "$STENCIL" export "$name" "$folder" --every "$1"; } 2>&1); then
+                asked[$name]=1
+            elif [[ $answer != "${said[$name]:-}" ]]; then
+                said[$name]=$answer
+                echo "stencil: $name has no periodic exports yet: $answer" >&2
+            fi
         done
         sleep 5
-    done >/dev/null 2>&1
+    done
 }
 
 # Exports a job. While no controller leads the outcome is unknown, so it asks again under one key.
@@ -474,6 +481,7 @@ clean_up() {
         echo "stencil: the work is not exported, so the nodes keep their stores. To go on from them," \
             "submit the same line with STENCIL_RECOVER=${STENCIL_CLUSTER##*-} and --nodelist=$nodelist" >&2
     fi
+    [[ -z $has_finished || -n $is_exported ]] || tell_queued_jobs
     ((code == OUT_OF_TIME)) && [[ -z $is_exported ]] && code=1
     stop_processes
     [[ ! -e $STENCIL_CLUSTER/disposable ]] || rm -rf "$STENCIL_CLUSTER"
@@ -500,9 +508,13 @@ await_driver() {
     code=0
     [[ -n $is_warned ]] || wait "$driver" || code=$?
     [[ -n $is_warned ]] || return 0
+    # Steps beyond the export would change files that a resume needs as they were.
+    touch "$STENCIL_HALT" || true
     if export_work; then
-        if [[ -n $has_finished ]] && has_only_finished_jobs; then
+        if [[ -n $has_finished ]] && { [[ -z $is_exported ]] || has_only_finished_jobs; }; then
             echo "stencil: the job has finished, so its driver has the time that is left" >&2
+            rm -f "$STENCIL_HALT"
+            tell_queued_jobs || true
             code=0 is_exported=''
             wait "$driver" || code=$?
             return 0
@@ -512,6 +524,7 @@ await_driver() {
     exit "$OUT_OF_TIME"
 }
 
+[[ ${STENCIL_EXPORT_EVERY:-} != *[^0-9.]* ]] || refuse "give STENCIL_EXPORT_EVERY as a number of seconds, with no unit."
 driver='' has_driver_ended='' has_finished='' is_exported='' is_recovery='' is_rerun='' is_terminated=''
 is_warned='' may_hold_work='' may_remove=''
 earlier_nodes=$SLURM_JOB_NODELIST watchers=() without_log=()
@@ -561,6 +574,7 @@ else
     begin_job
 fi
 may_hold_work=1
+export STENCIL_HALT=$STENCIL_CLUSTER/.stencil-halt-$$-$RANDOM
 if [[ -n ${STENCIL_EXPORT_EVERY:-} ]]; then
     in_background export_periodically "$STENCIL_EXPORT_EVERY"
 fi

@@ -684,6 +684,97 @@ test_an_export_that_was_never_completed_is_passed_over() {
     expect_end 2
 }
 
+test_the_time_limit_leaves_files_as_they_were_at_the_export() {
+    cat >tally.py <<'EOF'
+import os, sys, time, numpy as np, stencil
+
+def advance(u):
+    time.sleep(0.02)
+    np.save("task.npy", np.load("task.npy") + 1)
+
+state = stencil.State() if sys.argv[1] == "state" else None
+with stencil.Job() as job:
+    u = job.grid((4,), (1,)).field("u")
+    for step in job.steps(400, state):
+        job.launch(advance, stencil.write(u))
+        if state:
+            np.save("driver.npy", np.load("driver.npy") + 1)
+        print("step", step, flush=True)
+print("the tallies are", np.load("task.npy"), np.load("driver.npy"))
+EOF
+    local kind
+    for kind in state:400 plain:0; do
+        "$STENCIL_PYTHON" -c 'import numpy as np; np.save("task", 0); np.save("driver", 0)'
+        submit "${kind%:*}" 3 run tally.py -- "${kind%:*}"
+        eventually has_logged "step 5"
+        scancel --batch --signal=USR1 "$id"
+        expect_end 75
+        submit "${kind%:*}" 1 run tally.py -- "${kind%:*}"
+        expect_end 0
+        has_logged "the tallies are 400 ${kind#*:}"
+    done
+}
+
+test_a_job_that_finishes_during_its_export_leaves_the_next_one_the_time() {
+    cat >pair.py <<'EOF'
+import os, time, stencil
+
+with stencil.Job() as job:
+    u = job.grid((4,), (1,)).field("u")
+    for step in job.steps(3, stencil.State()):
+        job.launch(lambda u: u.fill(1), stencil.write(u))
+        float(u.sum())
+        print("step", step, flush=True)
+    while not os.path.exists(".stencil-go"):
+        time.sleep(0.1)
+    second = stencil.Job()
+with second:
+    while not os.path.exists(".stencil-end"):
+        time.sleep(0.1)
+print("both are done")
+EOF
+    submit sea 1 run pair.py
+    eventually has_logged "step 2"
+    scancel --batch --signal=USR1 "$id"
+    eventually test -e sea.restart/.batch/commands
+    touch .stencil-go
+    eventually has_logged "has the time that is left"
+    touch .stencil-end
+    expect_code 0
+    has_logged "both are done"
+}
+
+test_a_queued_allocation_does_not_repeat_a_job_whose_script_failed_after_it() {
+    printf '%s\n' 'import stencil' 'with stencil.Job() as job: job.graph(1)' \
+        'print(file=open("results", "a"), flush=True)' 'raise SystemExit(1)' >plot.py
+    local first
+    first=$(sbatch --parsable --hold --job-name=chain "$script" "$STENCIL" run plot.py)
+    id=$(sbatch --parsable --dependency=singleton --job-name=chain "$script" "$STENCIL" run plot.py)
+    scontrol release "$first"
+    eventually queue_is_empty
+    [[ $(wc -l <results) == 1 ]]
+}
+
+test_an_allocation_that_a_driver_submitted_goes_on_from_the_export() {
+    write_model
+    submit sea 3 run model.py -- unstable
+    expect_end 1
+    id=$(STENCIL_JOB_NAMER=1:sea sbatch --parsable --job-name=sea "$script" "$STENCIL_PYTHON" model.py)
+    expect_end 0
+    has_logged "the total is 320.0"
+    # A job that no driver had taken up would be exported again.
+    [[ $(<"slurm-$id.out") != *"exported"* ]]
+}
+
+test_periodic_exports_that_cannot_be_made_are_reported() {
+    write_model
+    STENCIL_EXPORT_EVERY=2s submit sea 1 run model.py
+    expect_end 1
+    has_logged "number of seconds"
+    STENCIL_EXPORT_EVERY=2 STENCIL_RESTART=$PWD/model.py/exports submit sea 1 run model.py -- stuck
+    eventually has_logged "no periodic exports yet.*Not a directory"
+}
+
 # Runs the test with this number. Its output is shown only if it fails.
 run_test() {
     local began=$SECONDS

@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _native
 from stencil._capture import log_records
-from stencil._driver import lost_records, naming, notebook, queueing, unfinished, venue
+from stencil._driver import halting, lost_records, naming, notebook, queueing, unfinished, venue
 from stencil._driver.core import JobCore
 from stencil._io.axes import Axes
 from stencil._io.cf import Time
@@ -484,6 +484,8 @@ class Job(JobCore):
         if count is not None:
             self._native.expect(self.iteration + count)
         for step in itertools.count() if count is None else range(count):
+            if step and halting.is_asked(self._native):
+                halting.halt(self._native)
             yield step
             self.end_iteration()
 

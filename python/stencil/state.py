@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from types import FrameType, SimpleNamespace
 from typing import Any, NoReturn
 
+from stencil._driver import halting
 from stencil._driver.core import JobCore
 from stencil._shipping import files
 from stencil._state.carried import Surroundings
@@ -180,12 +181,15 @@ def _steps(job: JobCore, count: int | None, state: State, around: Surroundings) 
     first = loop.enter(count)
     pacer, has_warned = _Pacer(job), False
     for step in itertools.count(first) if count is None else range(first, count):
-        if step > first and pacer.is_due(step) and not job._native.is_catching_up():
+        halts = step > first and halting.is_asked(job._native)
+        if halts or (step > first and pacer.is_due(step) and not job._native.is_catching_up()):
             began_s = time.monotonic()
             if (obstacle := loop.save(step)) and not has_warned:
                 has_warned = True
                 consequence = "Until then, a driver that is run again must repeat these steps"
                 warnings.warn(f"{obstacle}. {consequence}", stacklevel=2)
             pacer.on_point(step, began_s, loop.effects.waited_s)
+        if halts:
+            halting.halt(job._native)
         yield step
         job.end_iteration()
