@@ -18,4 +18,4 @@ A leader starts a job again only if that is quicker than the moves.
 **Cause.** The job has twelve iterations of over 100 s, and two of its three workers have over twice the task time of the third. The balancer took samples, and moved nothing.
 The job was in iteration 10 when the simulator's 20 minutes ran out. So it was slow, and not stuck.
 
-**Not fixed.** The seed now passes only because its course has changed.
+**Not fixed.** The seed now passes only because its course has changed. `leader/few_long_iterations_stay_on_slow_machines`, among the known issues, shows a job like it that fails in the same way.

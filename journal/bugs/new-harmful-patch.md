@@ -1,4 +1,4 @@
-# A patch that makes the moved tasks slower is never undone (open)
+# A patch that makes the moved tasks slower was never undone (narrowed)
 
 Reports: *harmful patch*, from [the eighteenth audit](../audits.md#the-eighteenth-audit).
 
@@ -14,4 +14,11 @@ Reports: *harmful patch*, from [the eighteenth audit](../audits.md#the-eighteent
 
 Neither undid a patch that scatters the job, since every worker receives partitions then: in the model, such a job took ten times as long as with no balancer.
 
-**Test.** `testing/known_issues/compiled/harmful_patch_stays.py`. In its control, where a move adds no cost, the balancer halves the job's time.
+**Fix.** `balancer/src/retreat.rs` keeps the way back from all patches that have yet to pass a trial, scattering included, and takes it on the first attempt's signs. It raises no bar. The balancer instead rests for a multiple of the time that was lost.
+So a receiver that was slow for a moment delays relief by seconds, and a lasting cost is seldom paid again. In one run, the case took 30 s, against 21 s with no balancer.
+
+**Cost.** If a receiver turns slow within seconds of a good patch, that patch is undone, and made again later.
+
+**What remains.** Moves that slow a job by less than half stay, since shared machines wander by that much. Each try still costs seconds, which is over 2% of a short job.
+
+**Test.** `r3_moves_that_make_their_tasks_far_slower_are_taken_back` and `r6_a_slow_worker_is_relieved_though_*`, in the balancer's `requirements.rs`. `leader/harmful_moves_cost_a_short_job`, among the known issues, shows what remains.

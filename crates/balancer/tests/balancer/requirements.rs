@@ -75,6 +75,43 @@ fn r3_it_never_does_over_2_percent_worse_than_being_off() {
     }
 }
 
+#[test]
+fn r3_moves_that_make_their_tasks_far_slower_are_taken_back() {
+    for name in ["ring+slow+rooted", "ocean+rooted", "storms+rooted", "ramp+rooted+remote"] {
+        let mut runs = [start(name, 8), unbalanced(name, 8)];
+        let [on, off] = runs.each_mut().map(|run| run.until(300).efficiency_until(600));
+        assert!(!runs[0].patches.is_empty() && on >= 0.98 * off, "{name}: {on} against {off}");
+        // Each try costs seconds, and this job of a minute or two has two.
+        let [on, off] = runs.each_mut().map(|run| run.finish().goodput());
+        assert!(on >= 0.8 * off, "{name}: {on} against {off} in all");
+    }
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn r3_a_short_job_loses_under_2_percent_to_moves_that_slow_their_tasks() {
+    let runs = [start("ocean+rooted", 8), unbalanced("ocean+rooted", 8)];
+    let [on, off] = runs.map(|mut run| run.finish().goodput());
+    assert!(on >= 0.98 * off, "{on} with the balancer, and {off} without");
+}
+
+#[test]
+fn r6_a_slow_worker_is_relieved_though_all_others_are_slow_for_a_moment_after_the_first_try() {
+    let mut run = start("ring+slow", 8);
+    while run.patches.is_empty() {
+        run.until(run.committed + 1);
+    }
+    let moment = run.patches[0].0..run.patches[0].0 + 4.0;
+    run.world.slowness = Box::new(move |worker, seconds| match worker {
+        1 => 3.0,
+        _ if moment.contains(&seconds) => 8.0,
+        _ => 1.0,
+    });
+    let relief_s = run.finish().patches.last().unwrap().0;
+    assert!(relief_s < 30.0, "{:?}", run.patches);
+    assert!(run.placement.partitions(RankId(1)).len() < 10, "{:?}", run.patches);
+}
+
 /// This misses the requirement. A patch pays while the storms stay, and its cut links, whose cost
 /// nothing reports, remain after they have gone.
 #[test]

@@ -113,3 +113,17 @@ fn wedged_links_cost_one_rollback_and_one_machine_and_keep_the_bound() {
     }
     assert!(hangs >= 15, "the job uses each link of its ring, but hung {hangs} times");
 }
+
+#[test]
+fn a_save_for_which_a_capped_job_waits_long_is_no_hang() {
+    let mut world = World::new(Setup { task_time: 100 * MS, ..setup(0, 4) });
+    world.run_for(2 * SECOND);
+    world.add_job(JobSpec { work_lost_max_ms: Some(5_000), ..spec(NAME) }, ring(8, 300), false);
+    wait_for_event(&mut world, is_saved);
+    let hosts = world.machine_hosts();
+    hosts.iter().for_each(|&host| world.limit_disk(host, Some(0)));
+    world.run_for(200 * SECOND);
+    assert!(world.status().jobs[0].iteration < Iteration(300) && !has_rolled_back(&world));
+    hosts.iter().for_each(|&host| world.limit_disk(host, None));
+    assert_eq!(conclude(world)["a job finishes"], 1);
+}

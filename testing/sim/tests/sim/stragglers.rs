@@ -1096,3 +1096,24 @@ fn take_in_a_worker_on_a_slow_network(seed: u64) {
     let problems = world.conclude().problems;
     assert!(problems.is_empty(), "{problems:?}");
 }
+
+/// The first failure comes when most of a minute is unsaved, and others follow every 25 s.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_calm_job_commits_within_the_bound_as_a_wave_of_failures_begins() {
+    let large = Setup { reported_state_bytes: Some(900 << 20), ..setup(0, 6) };
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..large });
+    world.run_for(2 * SECOND);
+    world.add_job(JobSpec { balance: false, ..job_spec(NAME) }, ring(12, 4000), false);
+    world.run_for(200 * SECOND);
+    wait_for_event(&mut world, is_saved);
+    world.run_for(45 * SECOND);
+    let (reached, workers) = (world.status().jobs[0].iteration, world.pids(Role::Worker));
+    for (&worker, seconds) in workers.iter().zip([25, 25, 10]) {
+        world.kill(worker);
+        world.run_for(seconds * SECOND);
+    }
+    // What was in flight at the first failure may still have been committed.
+    let gain = world.status().jobs[0].iteration.0 - reached.0;
+    assert!(gain > 2, "the job committed nothing new for 60 s");
+}
