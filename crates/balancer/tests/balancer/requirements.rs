@@ -62,7 +62,8 @@ fn r2_oceans_with_ten_partitions_on_four_cores_keep_them_95_percent_busy_once_ba
         Run::new(world).until(300).efficiency_until(600)
     };
     let mean = (1..=24).map(efficiency).sum::<f64>() / 24.0;
-    assert!(mean >= 0.95, "{mean}");
+    // It is 0.951 if the planner neither simulates its choices nor doubts the speeds of small shares.
+    assert!(mean >= 0.955, "{mean}");
 }
 
 #[test]
