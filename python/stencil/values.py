@@ -292,6 +292,13 @@ _WITHOUT_WAITING: dict[np.ufunc, Any] = {
 }
 
 
+def _widened(item: Any) -> Any:
+    """`item` as NumPy would promote it beside a vector, whose items have 64 bits."""
+    if isinstance(item, np.generic | np.ndarray) and item.dtype.kind in "iufc":
+        return item.astype(np.promote_types(item.dtype, np.int64))[()]
+    return item
+
+
 def _awaited(value: Any) -> Any:
     return value._number() if isinstance(value, Value) else value
 
@@ -421,7 +428,7 @@ class Vector(NDArrayOperatorsMixin, Described):
             known = (each.fetch() if isinstance(each, Vector) else each for each in inputs)
             return getattr(ufunc, method)(*known, **options)
         rows = (it if isinstance(it, Vector) or np.ndim(it) else [it] * len(self) for it in inputs)
-        return Vector(map(ufunc, *rows))
+        return Vector(map(ufunc, *(map(_widened, row) for row in rows)))
 
     def fetch(self) -> Array:
         """Waits for the values, and returns them."""

@@ -144,3 +144,26 @@ def test_flags_for_fortrans_files_take_effect(job: stencil.Job, u: stencil.Field
     Path("depth").write_bytes(struct.pack(">qdq", 8, 4000, 8))
     flags = "-fconvert=big-endian", "-frecord-marker=8", "-fno-sign-zero"
     assert results(job, u, stencil.build(put("k.f90", READER), flags=flags).fill) == [4000]
+
+
+@pytest.mark.parametrize(("name", "size"), [("mpiom", 1), ("large", 33 << 20)])
+def test_each_copy_has_its_own_model(
+    job: stencil.Job, u: stencil.Field, name: str, size: int
+) -> None:
+    link(name, f"const char table[{size}] = {{1}}; double dt = 1;")
+    source = KERNELS.format("extern double dt;", "dt *= x", "dt")
+    library = stencil.Library(link("k", source, f"-l{name}"))
+    job.launch(library.setup, 3600.0)
+    assert results(job, u, library.fill) == [3600]
+
+
+def test_a_loaded_plugin_runs_one_task_at_a_time(job: stencil.Job) -> None:
+    link(
+        "plugin",
+        """#include <unistd.h>
+static _Atomic int inside;
+int count(void) { int seen = ++inside; usleep(5000); --inside; return seen; }""",
+    )
+    call = '((int (*)(void))dlsym(dlopen("libplugin.so", RTLD_NOW), "count"))()'
+    library = stencil.Library(link("k", KERNELS.format("#include <dlfcn.h>", "", call)))
+    assert results(job, job.grid((48,), (48,)).field("u"), *[library.fill] * 2) == [1, 1]

@@ -55,7 +55,7 @@ def as_logged(job: _native.Job, kernel: str, code: bytes) -> bytes:
 
 def _has_same_sources(code: bytes, logged: bytes) -> bool:
     (_, ours), (library, theirs) = map(_native.library_files, (code, logged))
-    if ours != theirs:
+    if [it for it in ours if it[1]] != theirs:
         return False
     with tempfile.TemporaryDirectory(prefix="stencil-build-") as temporary:
         _native.private_folder(folder := Path(temporary))

@@ -17,7 +17,10 @@ _RUNTIMES = re.compile(
 )
 """A process can hold only one of each of these. The maths functions are compared one by one."""
 _FORTRAN_RUNTIMES = re.compile(r"lib(gfortran|quadmath)\.so.*")
-_VENDORS = re.compile(r"lib(\w*blas|lapack|mkl|blis|mpi|cu(da|blas|fft)).*\.so.*")
+_VENDORS = re.compile(
+    r"lib(\w*(open|flexi)blas\w*|[a-z]?blas|lapacke?|mkl|blis|mpi(ch|fort|cxx)*"
+    r"|cu(da(rt)?|blas(Lt)?|fftw?))([\d_.-].*)?\.so.*"
+)
 """These load more files from beside themselves, or start threads, so a copy would not do."""
 _LINE = re.compile(r"\s*(?:(\S+) => )?(not found|/.*?)(?: \(0x\w+\))?")
 
@@ -26,7 +29,8 @@ def dependencies(library: Path, search: Sequence[str]) -> tuple[dict[str, bytes]
     """The contents of the libraries to ship, and the paths of those to compare, by name.
 
     The user's own are shipped, the smallest first, for as long as they fit. The rest must be
-    installed on every machine in the version that this one has.
+    installed on every machine in the version that this one has. Those of the user's have empty
+    contents too, which tells each machine to copy its own file for each core.
     """
     shipped, compared, room = {}, {}, _SHIPPED_BYTES_MAX - library.stat().st_size
     found = _resolve(library, search)
@@ -34,11 +38,13 @@ def dependencies(library: Path, search: Sequence[str]) -> tuple[dict[str, bytes]
         path, is_system = found[name], str(found[name].resolve()).startswith(SYSTEM_FOLDERS)
         if is_runtime(name) or (is_system and is_fortran_runtime(name)):
             continue
-        if not (is_system or _VENDORS.fullmatch(name)) and path.stat().st_size <= room:
+        is_own = not (is_system or _VENDORS.fullmatch(name))
+        if is_own and path.stat().st_size <= room:
             shipped[name] = path.read_bytes()
             room -= len(shipped[name])
         else:
             compared[name] = str(path)
+            shipped |= {name: b""} if is_own else {}
     return shipped, compared
 
 

@@ -57,6 +57,8 @@ class SetupCalls:
     def _share_a_file(self, one: bytes, other: bytes) -> bool:
         for code in {one, other} - self._files.keys():
             own, linked = _native.library_files(code)
-            self._files[code] = own, {it for name, it in linked if not is_fortran_runtime(name)}
+            # One that was too large to ship is known by its name.
+            files = {it or name.encode() for name, it in linked if not is_fortran_runtime(name)}
+            self._files[code] = own, files
         (first, of_first), (second, of_second) = self._files[one], self._files[other]
         return first in of_second or second in of_first or bool(of_first & of_second)

@@ -15,6 +15,7 @@ use crate::platform::Platform;
 pub struct Bundle {
     /// Each file under the name by which the others link to it. The one with the kernels is first.
     /// Its builds for wider instruction levels follow it. Each is named after the level that it needs.
+    /// An empty one was too large to ship, and stands for each machine's own file.
     pub(super) files: Vec<(String, Vec<u8>)>,
     /// The names of the libraries that are compared with each machine's own, and not shipped.
     pub(super) compared: Vec<String>,
@@ -60,7 +61,7 @@ impl Bundle {
         let runnable = instruction_levels();
         let wider = self.files[1..].iter().take_while(|(name, _)| is_level(name)).count();
         let best = self.files.drain(1..=wider).rfind(|(name, _)| runnable.contains(&&**name));
-        if let Some((_, build)) = best {
+        if let Some((_, build)) = best.filter(|it| !it.1.is_empty()) {
             self.files[0].1 = build;
         }
         self
@@ -80,8 +81,9 @@ impl Bundle {
     }
 
     pub(super) fn decode(code: &[u8]) -> Result<Self, KernelError> {
-        let bundle =
-            postcard::from_bytes(code).ok().filter(|bundle: &Self| !bundle.files.is_empty());
+        let bundle = postcard::from_bytes(code)
+            .ok()
+            .filter(|bundle: &Self| bundle.files.first().is_some_and(|it| !it.1.is_empty()));
         bundle.ok_or_else(|| "its library was shipped by another release of Stencil".into())
     }
 
@@ -90,7 +92,7 @@ impl Bundle {
             Some(elf) => Ok((name.clone(), elf)),
             None => Err(format!("{name} is damaged, or is not a 64-bit shared library").into()),
         };
-        self.files.iter().map(parse).collect()
+        self.files.iter().filter(|it| !it.1.is_empty()).map(parse).collect()
     }
 }
 

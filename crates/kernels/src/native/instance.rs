@@ -166,6 +166,17 @@ impl Image {
         self.user_files().any(|(_, elf)| elf.thread_local_bytes > 0)
     }
 
+    /// Fills in the files that were too large to ship, and returns whether there were any. An instance
+    /// must be loaded.
+    pub fn complete(bundle: &mut Bundle) -> Result<bool, KernelError> {
+        let mut has_any = false;
+        for (name, bytes) in bundle.files.iter_mut().filter(|it| it.1.is_empty()) {
+            let (_, path) = locate(name, libc::RTLD_NOLOAD).unwrap_or_default();
+            (*bytes, has_any) = (std::fs::read(path).map_err(|error| cannot_load(&error))?, true);
+        }
+        Ok(has_any)
+    }
+
     /// This machine's side of the comparison with the driver's. An instance must be loaded.
     pub fn platform(bundle: &Bundle) -> Result<Platform, KernelError> {
         let path = |name| locate(name, libc::RTLD_NOLOAD).unwrap_or_default().1;

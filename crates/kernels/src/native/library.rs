@@ -99,25 +99,32 @@ impl Library {
         siblings: &[(Sibling, &[u8], Environment)],
         role: Role,
     ) -> Result<Self, KernelError> {
-        let bundle = Bundle::decode(code)?.for_this_machine();
-        let (kept, idle, auditors, trials) = Default::default();
-        let mut image = Image::new(role == Role::Serial);
-        image.add(None, &bundle, environment)?;
+        let mut bundles = vec![(None, Bundle::decode(code)?.for_this_machine(), environment)];
         for (sibling, code, environment) in siblings {
-            image.add(
-                Some(sibling.clone()),
-                &Bundle::decode(code)?.for_this_machine(),
-                *environment,
-            )?;
+            bundles.push((Some(sibling), Bundle::decode(code)?.for_this_machine(), *environment));
         }
-        let is_bound_to_threads = image.has_thread_locals();
-        let library = Self { image, role, is_bound_to_threads, kept, idle, auditors, trials };
-        let first = library.another(false)?;
-        if let Some(drivers) = &bundle.platform {
-            Image::platform(&bundle)?.check_against(drivers)?;
+        // A first load shows where the files are that were too large to ship. A second copies them too.
+        loop {
+            let mut image = Image::new(role == Role::Serial);
+            for (sibling, bundle, environment) in &bundles {
+                image.add(sibling.cloned(), bundle, *environment)?;
+            }
+            let (kept, idle, auditors, trials) = Default::default();
+            let is_bound_to_threads = image.has_thread_locals();
+            let library = Self { image, role, is_bound_to_threads, kept, idle, auditors, trials };
+            let first = library.another(false)?;
+            let mut has_grown = false;
+            for (_, bundle, _) in &mut bundles {
+                if let Some(drivers) = bundle.platform.take() {
+                    Image::platform(bundle)?.check_against(&drivers)?;
+                }
+                has_grown |= Image::complete(bundle)?;
+            }
+            if !has_grown {
+                library.idle.lock().push(first);
+                return Ok(library);
+            }
         }
-        library.idle.lock().push(first);
-        Ok(library)
     }
 
     /// The kernel called `name`.

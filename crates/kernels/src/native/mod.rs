@@ -28,6 +28,7 @@ mod setup;
 mod statics;
 mod stops;
 mod trial;
+mod turns;
 mod twin;
 mod watched;
 

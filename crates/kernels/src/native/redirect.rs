@@ -10,7 +10,7 @@ use std::ffi::{CStr, c_char, c_int};
 use std::mem::MaybeUninit;
 
 use super::context::Environment;
-use super::{generators, stops};
+use super::{generators, stops, turns};
 
 /// The environment variables that one instance has set or unset itself. Values are never freed.
 #[derive(Default)]
@@ -32,7 +32,7 @@ pub fn with<T>(
 ) -> (T, bool) {
     ENVIRONMENT.set(Some(environment));
     OWN_VARIABLES.set(std::mem::take(own));
-    let result = generators::unseeded(|| environment.in_folder(action));
+    let result = generators::unseeded(|| environment.in_folder(|| turns::during(action)));
     *own = OWN_VARIABLES.take();
     result
 }
@@ -48,7 +48,7 @@ pub fn address_of(name: &str) -> Option<usize> {
         "gmtime" => gmtime as _,
         "localtime" => localtime as _,
         "exit" => stops::exit as _,
-        _ => return generators::address_of(name),
+        _ => return generators::address_of(name).or_else(|| turns::address_of(name)),
     };
     Some(function as usize)
 }
