@@ -595,26 +595,26 @@ class Job(JobCore):
             self._trail.note_finish()
         self._launcher.close()
         self._loop_copies.clear()
-        lost = {}
+        salvage = lost_records.Salvage(self.name, self._outputs if error is not None else ())
         try:
-            with suppress(KeyboardInterrupt):
-                for output in self._outputs if error is not None else ():
-                    with suppress(Error):
-                        if record := output._salvage():
-                            lost[output] = record
+            salvage.from_workers()
             blamed = not (error is None or interrupted or files.is_refusal(self._native, error))
-            has_ended = self._native.leave(
-                traceback.format_exception_only(error)[0].strip() if blamed else None
-            )
+            reason = traceback.format_exception_only(error)[0].strip() if blamed else None
+            if self._cluster is not None and (blamed or interrupted):
+                folder = self._cluster.temporary_folder() or self._cluster_folder
+                salvage.from_live_job(folder, self._native)
+                if interrupted and salvage.lacking:
+                    # To cancel the job would free the checkpoint from which a retry writes it.
+                    reason = f"it was interrupted before its last record was in {salvage.lacking}"
+                    self._state = "failed"
+            has_ended = self._native.leave(reason)
             if (has_ended or interrupted) and self._trail:
                 self._trail.note_end()
-            if interrupted and self._cluster is not None:
+            if interrupted and not reason and self._cluster is not None:
                 self._cancel(self._cluster)
-            elif blamed and self._cluster is not None:
-                if lost and has_ended:
-                    folder = self._cluster.temporary_folder() or self._cluster_folder
-                    with suppress(KeyboardInterrupt):
-                        lost_records.rewrite(folder, self.name, lost)
+            elif reason and self._cluster is not None:
+                if has_ended:
+                    salvage.from_failed_job(folder)
                 venue.export_if_temporary(self._cluster, self.name)
         finally:
             self._log_records.drain()

@@ -98,9 +98,17 @@ class Publisher(threading.Thread):
     def _committed(self) -> Due:
         return max(self._ended, self._waited, key=lambda it: (it.settled, it.is_staged))
 
+    def _publish_unless_full(self) -> bool:
+        try:
+            return self.publish()
+        except Error as error:
+            if not is_full(error):
+                raise
+        return False
+
     def _await_shown(self) -> bool:
         names, changed_s = None, time.monotonic()
-        while not self.publish():
+        while not self._publish_unless_full():
             if names != (names := self._store.workspace_names()):
                 changed_s = time.monotonic()
             is_writing = not self._job.progress()[2] and any(it.startswith(DRAFT) for it in names)
