@@ -755,6 +755,17 @@ test_a_queued_allocation_does_not_repeat_a_job_whose_script_failed_after_it() {
     [[ $(wc -l <results) == 1 ]]
 }
 
+test_an_allocation_that_a_driver_submitted_goes_on_from_the_export() {
+    write_model
+    submit sea 3 run model.py -- unstable
+    expect_end 1
+    id=$(STENCIL_JOB_NAMER=1:sea sbatch --parsable --job-name=sea "$script" "$STENCIL_PYTHON" model.py)
+    expect_end 0
+    has_logged "the total is 320.0"
+    # Only a driver that has taken up the export compares itself with it.
+    has_logged "the script differs from the exported one"
+}
+
 test_periodic_exports_that_cannot_be_made_are_reported() {
     write_model
     STENCIL_EXPORT_EVERY=2s submit sea 1 run model.py

@@ -8,4 +8,4 @@ Found by an independent tester (a model), on Slurm.
 
 **Fix.** The batch script clears that claim.
 
-**Test.** None. The one that was written passed without the fix and failed with it, and was removed.
+**Test.** `test_an_allocation_that_a_driver_submitted_goes_on_from_the_export`, in `deploy/slurm/test.sh`.
