@@ -73,11 +73,11 @@ impl NativeConfig {
 }
 
 /// A library's code, and the others that are loaded with it.
-type Key = (CodeHash, Vec<Sibling>);
+type CodeKey = (CodeHash, Vec<Sibling>);
 
 /// The libraries of one job. They are unloaded when this and their kernels have been dropped.
 #[derive(Default)]
-pub(crate) struct Libraries(Arc<Mutex<BTreeMap<Key, Arc<Library>>>>);
+pub(crate) struct Libraries(Arc<Mutex<BTreeMap<CodeKey, Arc<Library>>>>);
 
 impl Libraries {
     pub fn changed_variables(&self) -> Vec<String> {
