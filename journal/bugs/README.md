@@ -649,16 +649,9 @@ So a case that a file says remains may have ended, and a script that it names in
 - [A twin's private log grew without bound](twins-log-grows.md)
 - [A rollback left an empty log where there had been none](rollback-leaves-an-empty-log.md)
 - [A resume could not tell graphs apart if its export lay beyond its restart point](points-graphs-lack-labels.md)
-- [`stencil.build` took another header than the compiler does](build-takes-another-header.md)
-- [A set-up call did not reach a second library that shared its variables](common-library-is-split.md)
-- [Two libraries with equal bytes shared their constants](equal-libraries-share-constants.md)
-- [`-fconvert` had no effect in `stencil.build`](fconvert-is-ignored.md)
 - [Fixes that were built and held back](fixes-held-back.md)
 - [A job ran on past its time limit's export](job-runs-past-its-last-export.md)
-- [The C library replaced a linked library's functions and variables](linked-library-loses-its-symbols.md)
 - [A queued allocation repeated a finished job](queued-allocation-repeats-a-job.md)
-- [`seed48` and `initstate` had no effect](seed-is-ignored.md)
 - [A chain that submitted itself began at step 0](self-submitting-chain.md)
-- [A set-up call that only drew a number was refused](set-up-call-that-only-draws.md)
 - [Periodic exports failed silently](silent-periodic-exports.md)
 - [A warning near a first job's end lost the run](warning-between-two-jobs.md)

@@ -147,7 +147,6 @@ class Cluster:
 _Context: TypeAlias = tuple[list[tuple[bytes, bytes]], str | None]
 
 class Setup:
-    def of_sibling(self, code: bytes, number: int) -> Setup: ...
     def __init__(
         self, name: str, launch: Launch, numbers: list[float], iteration: int, context: _Context
     ) -> None: ...

@@ -1,7 +1,7 @@
 """Compiles source files into a library, and caches the object files.
 
 The library's bytes must not depend on where its sources lie, since a driver that is run again, even
-on another machine, must ship the same code. So each file is compiled through a link to its
+on another machine, must ship the same code. So each file is compiled as a copy in a temporary
 folder, and no folder's name is left in the debugging data or in the messages of assertions.
 
 An object file is cached under a digest of the commands that its compiler would run, and of every
@@ -28,7 +28,7 @@ from pathlib import Path
 from stencil import _native
 from stencil._capture.platform import processor_flags
 from stencil._io import disk
-from stencil._libraries import assembly, fortran_options
+from stencil._libraries import assembly
 from stencil._libraries.readings import Readings
 from stencil.errors import BadInput
 
@@ -74,10 +74,6 @@ def build(
     objects = [
         _compile(it, folder / str(number), flags, readings) for number, it in enumerate(sources)
     ]
-    if "FC" in languages and (text := fortran_options.constructor([*_compiler("FC"), *flags])):
-        (folder / "options.c").write_text(text)
-        _run("CC", ["-fPIC", "-c", "options.c"], folder)
-        objects.append("options.o")
     linker = next(each for each in ("FC", "CXX", "CC") if each in languages)
     runtimes = ["-lstdc++", "-lm"] if "CXX" in languages else ["-lm"]
     # Symbolic, so that a kernel's helper called `step` is not the C library's.
@@ -101,7 +97,7 @@ def plans(sources: list[Path], flags: Sequence[str], folder: Path) -> Iterator[s
 
 def preprocess(source: Path, flags: Sequence[str], folder: Path) -> str:
     """A C or C++ file as its compiler sees it."""
-    options = [*_FLAGS, f"-I{INCLUDE_FOLDER}", *flags, *_last_resort(source, source.parent, flags)]
+    options = [*_FLAGS, f"-I{source.parent}", f"-I{INCLUDE_FOLDER}", *flags]
     return _run(_language(source), [*options, "-E", "-P", str(source)], folder).stdout
 
 
@@ -130,34 +126,32 @@ def _language(path: Path) -> str:
     return _LANGUAGES[path.suffix.lower()]
 
 
-def _compile(path: Path, link: Path, flags: Sequence[str], readings: Readings) -> str:
+def _compile(path: Path, own_folder: Path, flags: Sequence[str], readings: Readings) -> str:
     """Makes the object file of `path`, and returns its name as the linker needs it."""
-    link.symlink_to(path.parent)
-    (own_folder := link.with_name(f"{link.name}_")).mkdir()
+    own_folder.mkdir()
     readings.note(path)
-    language, source, folder = _language(path), f"{link.name}/{path.name}", link.parent
+    shutil.copy(path, own_folder)
+    language, source, folder = _language(path), f"{own_folder.name}/{path.name}", own_folder.parent
     # Fortran would otherwise keep large local arrays in static memory, where writes cause audits.
     options = [*_FLAGS, *_LINE_NUMBERS]
     options += ["-frecursive", *_scalar_maths(source, folder)] if language == "FC" else []
     options += [_RENAMES_THREAD_NUMBERS] if "-fopenmp" in flags and language != "FC" else []
     options += [f"-frandom-seed={source}", f"-ffile-prefix-map={INCLUDE_FOLDER}=."]
-    options += [f"-ffile-prefix-map={link.name}/=./", f"-ffile-prefix-map={source}={source}"]
-    options += [f"-I{INCLUDE_FOLDER}", *_linked(flags, own_folder)]
-    options += _last_resort(path, Path(link.name), flags)
+    options += [*_linked([f"-I{path.parent}"], own_folder), f"-I{INCLUDE_FOLDER}"]
+    options += _linked(flags, own_folder)
     plan = _run(language, [*options, "-###", "-S", source], folder).stderr
     is_exact = os.uname().machine == "x86_64" and _GCC.search(plan) and not _LOOSE.search(plan)
     options += _EXACT_HEADERS if is_exact and language != "FC" else []
-    name = f"{own_folder.name}/{path.name}.o"
-    made, cached = folder / name, None
+    made, cached = folder / f"{source}.o", None
     # The file is compiled if it is not in the cache, or if the cache cannot be used.
     with suppress(BadInput, OSError, RuntimeError, ValueError):
-        digest = _digest(language, source, options, own_folder, readings)
+        digest = _digest(language, source, options, folder, readings)
         cached = _cache() / digest
         checksum, _, code = cached.read_bytes().partition(b"\n")
         if checksum == _checksum(code):
             made.write_bytes(code)
             os.utime(cached)
-            return name
+            return f"{source}.o"
     options.append(_unnamed(folder))
     given = [source]
     if is_exact and language == "FC":
@@ -167,21 +161,12 @@ def _compile(path: Path, link: Path, flags: Sequence[str], readings: Readings) -
         options += ["-DSTENCIL_CANNOT_INLINE"] if _OWN_PROCESSOR.search(text) else []
         options += ["-include", "stencil_builtins.h"] if _BUILT_IN.search(text) else []
         options += [f"-DSTENCIL_OWN_{name}" for name in _OWN_DEFINITION.findall(text)]
-    _run(language, [*options, "-c", *given, "-o", name], folder)
+    _run(language, [*options, "-c", *given, "-o", f"{source}.o"], folder)
     with suppress(OSError):
         if cached and not readings.edited():
             code, draft = made.read_bytes(), cached.with_suffix(f".{secrets.token_hex(8)}")
             disk.replace_file(cached, _checksum(code) + b"\n" + code, draft)
-    return name
-
-
-def _last_resort(source: Path, folder: Path, flags: Sequence[str]) -> list[str]:
-    """Flags that find a header in the `folder` of `source`, if it is nowhere else."""
-    if is_fortran(source):
-        return [f"-I{folder}"]
-    # GCC would drop the same folder from its earlier place.
-    named = (os.path.realpath(it.removeprefix("-I")) for it in flags if it.startswith(("-I/", "/")))
-    return [] if os.path.realpath(source.parent) in named else ["-idirafter", str(folder)]
+    return f"{source}.o"
 
 
 def _checksum(code: bytes) -> bytes:
@@ -219,22 +204,19 @@ def _linked(flags: Sequence[str], own_folder: Path) -> Iterator[str]:
 
 
 def _digest(
-    language: str, source: str, options: list[str], own_folder: Path, readings: Readings
+    language: str, source: str, options: list[str], folder: Path, readings: Readings
 ) -> str:
     """A digest of all on which the object file of `source` depends."""
-    folder = own_folder.parent
     # A wrapper or a file of options may add to the command. `-save-temps` avoids random names.
     plan = _run(language, [*options, "-###", "-save-temps", source], folder).stderr
     plan = plan.replace(str(folder.resolve()), ".")
-    scanned, listing = Path(source), own_folder / "listed"
-    beside = []
+    scanned, listing = Path(source), folder / f"{source}.listed"
     if scanned.suffix in (".f", ".f90") and not re.search(r"[ '\"]-cpp\b", plan):
         # Only the preprocessor lists files, and it could change this one. It leaves Fortran's own
         # `include` lines to the compiler.
-        beside = [f"-I{scanned.parent}"]
-        scanned = Path(own_folder.name, "_scan" + scanned.suffix.upper())
+        scanned = scanned.with_name("_scan" + scanned.suffix.upper())
         (folder / scanned).write_text(f'      include "{Path(source).name}"\n')
-    _run(language, [*beside, *options, "-M", "-MF", str(listing), str(scanned)], folder)
+    _run(language, [*options, "-M", "-MF", str(listing), str(scanned)], folder)
     rule = listing.read_text().replace("\\\n", " ").partition("\n")[0]
     names = shlex.split(rule.partition(": ")[2])
     for path in (folder / name for name in names):

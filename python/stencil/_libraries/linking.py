@@ -32,7 +32,7 @@ def dependencies(library: Path, search: Sequence[str]) -> tuple[dict[str, bytes]
     found = _resolve(library, search)
     for name in sorted(found, key=lambda name: (found[name].stat().st_size, name)):
         path, is_system = found[name], str(found[name].resolve()).startswith(SYSTEM_FOLDERS)
-        if is_runtime(name) or (is_system and is_fortran_runtime(name)):
+        if is_runtime(name) or (is_system and _FORTRAN_RUNTIMES.fullmatch(name)):
             continue
         if not (is_system or _VENDORS.fullmatch(name)) and path.stat().st_size <= room:
             shipped[name] = path.read_bytes()
@@ -55,10 +55,6 @@ def to_ship(
 
 def is_runtime(name: str) -> bool:
     return bool(_RUNTIMES.fullmatch(Path(name).name))
-
-
-def is_fortran_runtime(name: str) -> bool:
-    return bool(_FORTRAN_RUNTIMES.fullmatch(name))
 
 
 def _resolve(library: Path, search: Sequence[str]) -> dict[str, Path]:

@@ -102,10 +102,11 @@ impl Allocations {
     }
 
     /// # Safety
-    /// The blocks must be allocated, and no code may know of them any more.
-    pub unsafe fn free_all(&self, blocks: impl IntoIterator<Item = usize>) {
-        // SAFETY: the caller vouches for them.
-        self.during(false, || blocks.into_iter().for_each(|address| unsafe { free(address as _) }));
+    /// No code may know of the added blocks any more.
+    pub unsafe fn free_added(&self) {
+        let added = self.added().into_iter().flatten();
+        // SAFETY: they are allocated, and the caller vouches for the rest.
+        self.during(false, || added.for_each(|address| unsafe { free(address as _) }));
     }
 
     /// Forgets the blocks that are left.

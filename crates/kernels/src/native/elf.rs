@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use object::elf::{self, ProgramHeader64};
-use object::read::elf::{Dyn, ElfFile64, ElfSymbol64, ProgramHeader};
+use object::read::elf::{Dyn, ElfFile64, ProgramHeader};
 use object::{LittleEndian as LE, Object, ObjectSymbol, Pod, SymbolKind, U16, U32, U64, bytes_of};
 
-use super::{clashes, openmp};
+use super::openmp;
 
 /// The largest page size of any supported system.
 const PAGE_BYTES: usize = 64 << 10;
@@ -19,8 +19,6 @@ pub struct Elf {
     pub needed: Vec<String>,
     /// The names of the symbols that it takes from other libraries.
     pub imports: Vec<String>,
-    /// The names of the symbols that it gives to others, if those can take [an alias](clashes).
-    pub exports: Vec<String>,
     /// Whether it has an `operator new` of its own.
     pub defines_new: bool,
     /// Whether its code may ask OpenMP for the number of its thread.
@@ -47,13 +45,6 @@ impl Elf {
             imports.filter_map(|symbol| Some(symbol.name().ok()?.into())).collect();
         let mut defined = file.dynamic_symbols().filter(|symbol| !symbol.is_undefined());
         let defines_new = defined.any(|symbol| matches!(symbol.name(), Ok("_Znwm" | "_Znam")));
-        let has_gnu_hash = links.iter().any(|entry| entry.tag == elf::DT_GNU_HASH);
-        let exports = unversioned(&file).filter(|symbol| {
-            has_gnu_hash
-                && symbol.is_definition()
-                && symbol.elf_symbol().st_bind() == elf::STB_GLOBAL
-        });
-        let exports = exports.filter_map(|symbol| Some(symbol.name().ok()?.into())).collect();
         let is_marked = file.dynamic_symbols().any(|symbol| symbol.name() == Ok(openmp::MARK));
         let numbers_threads = openmp::numbers_threads(&imports, is_marked);
 
@@ -82,7 +73,6 @@ impl Elf {
             bytes,
             needed,
             imports,
-            exports,
             defines_new,
             numbers_threads,
             thread_local_bytes,
@@ -93,8 +83,7 @@ impl Elf {
 
     /// A copy of the file that calls itself `own_path`, links to the paths that `path_of` gives for
     /// libraries' names, and calls the addresses that `address_of` gives for imported functions.
-    /// No other library can replace those of its functions for which `is_own` holds. Symbols whose
-    /// names clash take their aliases.
+    /// No other library can replace those of its functions for which `is_own` holds.
     ///
     /// The new names go in a segment that is added at the end, together with the longer table of
     /// segments. `None` if that is too far from the string table for a 32-bit offset.
@@ -104,13 +93,10 @@ impl Elf {
         path_of: impl Fn(&str) -> Option<&'a str>,
         address_of: impl Fn(&str) -> Option<usize>,
         is_own: impl Fn(&str) -> bool,
-        clashes: impl Fn(&str) -> bool,
     ) -> Option<Vec<u8>> {
         let file = ElfFile64::<LE>::parse(&*self.bytes).ok()?;
         let mut copy = Edited { original: &self.bytes, bytes: self.bytes.clone() };
-        let aliased = Vec::from_iter(unversioned(&file).filter(|it| it.name().is_ok_and(&clashes)));
-        let is_aliased = |index| aliased.iter().any(|it| it.index() == index);
-        for symbol in file.dynamic_symbols().filter(|it| !is_aliased(it.index())) {
+        for symbol in file.dynamic_symbols() {
             let new = copy.of(symbol.elf_symbol())?;
             if let Some(address) = address_of(symbol.name().ok()?).filter(|_| symbol.is_undefined())
             {
@@ -138,18 +124,13 @@ impl Elf {
             .checked_next_multiple_of(PAGE_BYTES)?;
         let table_bytes = (segments.len() + 1) * size_of::<ProgramHeader64<LE>>();
         let strings = links.iter().find(|entry| entry.tag == elf::DT_STRTAB)?.val as usize;
-        let mut names = Vec::<u8>::new();
+        let mut names = Vec::new();
         // Adds a name, and returns its offset from the string table.
-        let mut add = |name: &[u8]| {
+        let mut add = |name: &str| {
             let at = (address + table_bytes + names.len()).checked_sub(strings)?;
-            names.extend(name.iter().chain(&[0]));
+            names.extend(name.bytes().chain([0]));
             u32::try_from(at).ok()
         };
-        for symbol in &aliased {
-            if let Some(alias) = clashes::alias(symbol.name().ok()?) {
-                copy.of(symbol.elf_symbol())?.st_name.set(LE, add(&alias)?);
-            }
-        }
         let renamed = |at: u32| path_of(str::from_utf8(links.strings().get(at).ok()?).ok()?);
         for entry in links.dynamics() {
             let name = match entry.d_tag(LE) {
@@ -158,14 +139,14 @@ impl Elf {
                 _ => None,
             };
             if let Some(name) = name {
-                copy.of(entry)?.d_val.set(LE, add(name.as_bytes())?.into());
+                copy.of(entry)?.d_val.set(LE, add(name)?.into());
             }
         }
         // The table of required symbol versions names the libraries once more.
         let versions = file.elf_section_table().gnu_verneed(LE, file.data()).ok()?;
         for (entry, _) in versions.into_iter().flat_map(|(table, _)| table).flatten() {
             if let Some(name) = renamed(entry.vn_file.get(LE)) {
-                copy.of(entry)?.vn_file.set(LE, add(name.as_bytes())?);
+                copy.of(entry)?.vn_file.set(LE, add(name)?);
             }
         }
         // gdb rejects a file whose table names a string outside the section of strings. The dynamic
@@ -206,16 +187,6 @@ impl Edited<'_> {
         let at = bytes_of(record).as_ptr().addr() - self.original.as_ptr().addr();
         Some(object::from_bytes_mut(&mut self.bytes[at..]).ok()?.0)
     }
-}
-
-/// The dynamic symbols that have no version. An import with one was linked to a system's library.
-fn unversioned<'a, 'b>(
-    file: &'b ElfFile64<'a, LE>,
-) -> impl Iterator<Item = ElfSymbol64<'a, 'b, LE>> {
-    let table = file.elf_section_table().gnu_versym(LE, file.data()).ok().flatten();
-    let versions = table.map_or(&[][..], |it| it.0);
-    file.dynamic_symbols()
-        .filter(|it| versions.get(it.index().0).is_none_or(|it| matches!(bytes_of(it), [0 | 1, 0])))
 }
 
 fn addresses(segment: &ProgramHeader64<LE>) -> Range<usize> {

@@ -25,14 +25,12 @@ use super::bundle::{self, Bundle};
 use super::calls::{self, Entry, INTERFACE_VERSION};
 use super::context::Environment;
 use super::elf::Elf;
-use super::generators::{FortranSeed, Generators, Position, RandomSeed};
-use super::memory::{Backup, Reached, SNAPSHOT_BYTES_MAX, Snapshot};
+use super::memory::{Reached, SNAPSHOT_BYTES_MAX, Snapshot};
 use super::openmp::{self, Threads};
-use super::redirect::{self, OwnVariables};
-use super::setup::Sibling;
+use super::redirect::{self, OwnVariables, SetupGenerators};
 use super::statics::{self, Statics, is_on_heap};
 use super::stops;
-use super::{clashes, printing, reads, restorable};
+use super::{printing, reads, restorable};
 use crate::Signature;
 use crate::files::{self, Occasion};
 use crate::float_modes::StartingModes;
@@ -59,69 +57,40 @@ pub struct Image {
     compared: Vec<String>,
     /// Whether a file that this process has loaded itself, as with `ctypes`, is used and not copied.
     uses_loaded_files: bool,
-    /// The files with kernels: the library's own, and then those of its siblings.
-    roots: Vec<Root>,
-    /// The names that take [aliases](clashes).
-    clashes: BTreeSet<String>,
-}
-
-/// A file with kernels.
-#[derive(Clone)]
-struct Root {
-    sibling: Option<Sibling>,
-    /// Its place among the files.
-    index: usize,
+    /// The hash of the file with the kernels.
     hash: u64,
-    /// What its constructors and `stencil_init` see, whichever launch needs the copy.
+    /// What constructors and `stencil_init` see, whichever launch needs the copy.
     environment: Environment,
 }
 
 impl Image {
-    pub fn new(uses_loaded_files: bool) -> Self {
-        print_by_line();
-        let (files, imports, compared, roots, clashes) = Default::default();
-        Self { files, imports, compared, uses_loaded_files, roots, clashes }
-    }
-
-    /// Adds the library itself, or then a sibling, with those of its files that are new.
-    pub fn add(
-        &mut self,
-        sibling: Option<Sibling>,
+    pub fn new(
         bundle: &Bundle,
         environment: Environment,
-    ) -> Result<(), KernelError> {
+        uses_loaded_files: bool,
+    ) -> Result<Self, KernelError> {
+        print_by_line();
         let mut files = bundle.parse()?;
-        self.imports.extend(bundle::imports(&files));
-        self.compared.extend_from_slice(&bundle.compared);
-        let (name, own) = files.remove(0);
-        let hash = xxh3_64(&own.bytes);
-        // One library of kernels may link to another. A file with kernels has no name to link to.
-        let is_own = |it: &(String, Elf)| it.0 != name && it.1.bytes == own.bytes;
-        let index = self.files.iter().position(is_own).unwrap_or_else(|| {
-            self.files.push((name.clone(), own));
-            self.files.len() - 1
-        });
-        self.roots.push(Root { sibling, index, hash, environment });
-        for (link, elf) in files {
-            match self
-                .files
-                .iter_mut()
-                .find(|it| it.0 == link || it.0 == name && it.1.bytes == elf.bytes)
-            {
-                Some(known) => known.0 = link,
-                None => self.files.push((link, elf)),
-            }
-        }
-        let is_shipped = |name: &str| self.files.iter().any(|(shipped, _)| shipped == name);
-        let mut needed = self.files.iter().flat_map(|(_, elf)| &elf.needed);
-        let runtime = needed.find(|name| name.starts_with(FORTRAN_RUNTIME) && !is_shipped(name));
+        let imports = bundle::imports(&files);
+        let is_shipped = |name: &str| files.iter().any(|(shipped, _)| shipped == name);
+        let runtime = files
+            .iter()
+            .flat_map(|(_, elf)| &elf.needed)
+            .find(|name| name.starts_with(FORTRAN_RUNTIME) && !is_shipped(name));
         let runtime = runtime.and_then(|name| {
             let (_, path) = locate(name, 0)?;
             Some((name.to_owned(), Elf::parse(std::fs::read(path).ok()?)?))
         });
-        self.files.extend(runtime);
-        self.clashes = clashes::among(self.user_files().map(|(_, elf)| elf));
-        Ok(())
+        files.extend(runtime);
+        let hash = files.first().map_or(0, |(_, elf)| xxh3_64(&elf.bytes));
+        Ok(Self {
+            files,
+            imports,
+            compared: bundle.compared.clone(),
+            uses_loaded_files,
+            hash,
+            environment,
+        })
     }
 
     /// Whether its kernels can keep state that is not in static variables, where it would be seen.
@@ -136,9 +105,7 @@ impl Image {
 
     /// Whether a call can change what neither an instance's memory nor its units show.
     fn reaches_unseen_state(&self) -> bool {
-        let moves = |name: &str| {
-            matches!(name, "_gfortran_rand" | "_gfortran_irand" | "read") || name.contains("lseek")
-        };
+        let moves = |name: &str| name.contains("rand") || name.contains("lseek") || name == "read";
         self.links_to_installed() || self.user_imports().any(moves)
     }
 
@@ -167,10 +134,10 @@ impl Image {
     }
 
     /// This machine's side of the comparison with the driver's. An instance must be loaded.
-    pub fn platform(bundle: &Bundle) -> Result<Platform, KernelError> {
+    pub fn platform(&self) -> Platform {
         let path = |name| locate(name, libc::RTLD_NOLOAD).unwrap_or_default().1;
-        let paths = bundle.compared.iter().map(|name| (name.clone(), path(name))).collect();
-        Ok(Platform::of_library(&bundle::imports(&bundle.parse()?), &paths))
+        let paths = self.compared.iter().map(|name| (name.clone(), path(name))).collect();
+        Platform::of_library(&self.imports, &paths)
     }
 
     /// The user's own files, with their indexes. The Fortran run-time library is left out.
@@ -210,8 +177,6 @@ impl Image {
                 (files[index], is_copied[index]) = (original, false);
             }
         }
-        let are_all_copied = !is_copied.contains(&false);
-        let clashes = |name: &str| are_all_copied && self.clashes.contains(name);
         let is_tracked = self.can_track_blocks();
         let with_new = !self.imports.iter().any(|name| allocations::may_delete(name));
         let names = self.files.iter().map(|(name, _)| &**name);
@@ -236,7 +201,7 @@ impl Image {
             let is_own = |name: &str| {
                 std::ptr::eq(elf, &self.files[0].1) && !allocations::is_of_allocator(name)
             };
-            let relinked = elf.relinked(&own_path, path_of, address_of, is_own, clashes);
+            let relinked = elf.relinked(&own_path, path_of, address_of, is_own);
             file.write_all(&relinked.ok_or("it has over 4 GiB of static variables")?)?;
         }
         Ok(files)
@@ -251,48 +216,9 @@ impl Image {
     }
 }
 
-/// A kernel's function, as a distance from the address at which one of the files with kernels is loaded.
+/// A kernel's function, as a distance from the address at which its library is loaded.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Function {
-    root: usize,
-    offset: usize,
-}
-
-/// A file with kernels, as one instance has loaded it.
-struct Loaded {
-    root: Root,
-    library: Library,
-    base: usize,
-}
-
-impl Loaded {
-    /// Finds a symbol in the file itself. `dlsym` also searches its dependencies, and the C
-    /// library has functions called `step` and `advance`.
-    fn own_symbol(&self, name: &str) -> Option<usize> {
-        [Some(name.into()), clashes::alias(name)].into_iter().flatten().find_map(|name| {
-            // SAFETY: only the address is taken.
-            let address = *unsafe { self.library.get::<*const c_void>(&name[..]) }.ok()?;
-            (backtrace::locate(address as usize)?.base == self.base).then_some(address as usize)
-        })
-    }
-
-    fn check_version(&self) -> Result<(), KernelError> {
-        let version = self.own_symbol("stencil_interface_version").ok_or(
-            "its library has no interface version; include stencil.h, or link the Fortran module",
-        )?;
-        // SAFETY: `stencil.h` gives this symbol this type in every version of the interface.
-        let built_for =
-            unsafe { std::mem::transmute::<usize, extern "C" fn() -> c_int>(version) }();
-        if (1..=INTERFACE_VERSION).contains(&built_for) {
-            return Ok(());
-        }
-        Err(format!(
-            "its library was built for interface version {built_for}, and this worker has version \
-             {INTERFACE_VERSION}; rebuild it with this release's stencil.h"
-        )
-        .into())
-    }
-}
+pub struct Function(usize);
 
 /// Whether what an instance prints and writes reaches the user.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -311,11 +237,7 @@ struct ProcessState {
     modes: StartingModes,
     variables: OwnVariables,
     allocations: Allocations,
-    /// Those that its constructors, `stencil_init` and set-up calls share. Every instance runs these in
-    /// the same order, so each may go on from the last, as in a plain program.
-    generators: Generators,
-    /// Where they have left Fortran's generator, if the library uses that.
-    fortran_seed: Option<(RandomSeed, FortranSeed)>,
+    generators: SetupGenerators,
 }
 
 impl ProcessState {
@@ -329,7 +251,6 @@ impl ProcessState {
             variables,
             allocations,
             generators,
-            fortran_seed: None,
         }
     }
 
@@ -349,9 +270,7 @@ impl ProcessState {
     /// Runs code that every instance runs once, and in the same order.
     fn prepare<T>(&mut self, environment: Environment, action: impl FnOnce() -> T) -> T {
         let mut generators = std::mem::take(&mut self.generators);
-        self.fortran_seed.inspect(|(generator, seed)| generator.put(*seed));
         let (result, _) = self.run(environment, true, || generators.during(action));
-        self.fortran_seed.iter_mut().for_each(|(generator, seed)| *seed = generator.get());
         self.generators = generators;
         result
     }
@@ -365,19 +284,13 @@ impl ProcessState {
     }
 }
 
-/// What a set-up call can change in an instance, as far as that can be seen.
-#[derive(PartialEq)]
-pub struct Visible {
-    memory: Vec<u64>,
-    units: Vec<(c_int, i64)>,
-    generators: (Position, Option<FortranSeed>),
-}
-
 /// One loaded copy of an [`Image`]. It runs one task at a time.
 pub struct Instance {
-    /// Empty once it is unloaded.
-    roots: Vec<Loaded>,
+    /// `None` once it is unloaded.
+    library: Option<Library>,
     files: Vec<File>,
+    /// The address at which the file with the kernels is loaded.
+    base: usize,
     /// Where its static variables are.
     segments: Vec<Range<usize>>,
     /// The static variables that have symbols, with their addresses.
@@ -396,6 +309,7 @@ pub struct Instance {
     threads: Threads,
     /// The dynamic linker's number for each file with thread-local variables, and their size.
     thread_locals: Vec<(usize, usize)>,
+    image_hash: u64,
     process: ProcessState,
 }
 
@@ -417,35 +331,21 @@ impl Instance {
     }
 
     fn open(image: &Image, files: Vec<File>, voice: Voice) -> Result<Self, KernelError> {
-        let (mut process, mut roots, mut set_up) = (ProcessState::new(voice), Vec::new(), Ok(true));
-        let base = |index: usize| Some(locate(&path(&files[index]), libc::RTLD_NOLOAD)?.0);
-        for root in &image.roots {
-            // SAFETY: running the user's code, constructors included, is the purpose.
-            let open =
-                || unsafe { Library::open(Some(path(&files[root.index])), RTLD_NOW | RTLD_LOCAL) };
-            let mut library = None;
-            // Constructors find their files as the first copy's did, under another key than `stencil_init`.
-            set_up = set_up.and(files::thread::set_up(!root.hash, Occasion::Copy, || {
-                library = Some(process.prepare(root.environment, open));
-                Ok(true)
-            }));
-            let library =
-                library.expect("the call was made").map_err(|error| cannot_load(&error))?;
-            roots.push(Loaded {
-                root: root.clone(),
-                library,
-                base: base(root.index).unwrap_or_default(),
-            });
-        }
+        let (mut process, environment) = (ProcessState::new(voice), image.environment);
+        // SAFETY: running the user's code, constructors included, is the purpose.
+        let open = || unsafe { Library::open(Some(path(&files[0])), RTLD_NOW | RTLD_LOCAL) };
+        let mut library = None;
+        // Constructors find their files as the first copy's did, under another key than `stencil_init`.
+        let set_up = files::thread::set_up(!image.hash, Occasion::Copy, || {
+            library = Some(process.prepare(environment, open));
+            Ok(true)
+        });
+        let library = library.expect("the call was made").map_err(|error| cannot_load(&error))?;
         image.keep_openmp_loaded();
-        if image.user_imports().any(is_random) {
-            // SAFETY: the symbol has this type, and is used only while the library is loaded.
-            let generator = unsafe { symbol::<RandomSeed>(&roots, RandomSeed::SYMBOL) };
-            process.fortran_seed = generator.map(|it| (it, it.get()));
-        }
         if !image.uses_loaded_files && (image.opens_files() || !image.compared.is_empty()) {
             stencil_paths::attach().map_err(|error| cannot_load(&error))?;
         }
+        let base = |index: usize| Some(locate(&path(&files[index]), libc::RTLD_NOLOAD)?.0);
         let loaded = image.user_files().filter_map(|(index, elf)| Some((base(index)?, elf)));
         let (mut segments, mut variables) = (Vec::new(), Vec::new());
         for (base, elf) in loaded {
@@ -457,46 +357,69 @@ impl Instance {
         let thread_locals = with_locals
             .filter_map(|(index, elf)| Some((module_id(&files[index])?, elf.thread_local_bytes)));
         let mut instance = Self {
+            base: base(0).unwrap_or_default(),
             segments,
             variables,
             is_permanent: image.starts_threads(),
             leaks_unseen: image.has_thread_locals(),
-            discards_blocks: image.keeps_its_blocks(),
+            discards_blocks: voice == Voice::Muted && image.keeps_its_blocks(),
             reaches_unseen_state: image.reaches_unseen_state(),
             reads_units: image.user_imports().any(|name| name == "_gfortran_st_read"),
-            threads: Threads::of(&roots[0].library),
+            threads: Threads::of(&library),
             thread_locals: thread_locals.collect(),
-            roots,
+            library: Some(library),
             files,
+            image_hash: image.hash,
             process,
         };
         set_up?;
-        for loaded in &instance.roots {
-            loaded.check_version()?;
-            let Root { hash, environment, .. } = loaded.root;
-            let Some(init) = loaded.own_symbol("stencil_init") else { continue };
+        instance.check_version()?;
+        if let Some(init) = instance.own_symbol("stencil_init") {
             // SAFETY: `stencil.h` gives it this type.
             let init = unsafe { std::mem::transmute::<usize, unsafe extern "C" fn()>(init) };
             // SAFETY: it is the user's code.
             let call = || flushed(instance.threads.hold(|| unsafe { stops::catch(|| init()) }));
             let set_up = || instance.process.set_up(environment, call).map(|()| true);
-            files::thread::set_up(hash, Occasion::Copy, set_up)
+            files::thread::set_up(image.hash, Occasion::Copy, set_up)
                 .map_err(|why| format!("its library's `stencil_init` failed: {why}"))?;
         }
         Ok(instance)
     }
 
+    fn check_version(&self) -> Result<(), KernelError> {
+        let version = self.own_symbol("stencil_interface_version").ok_or(
+            "its library has no interface version; include stencil.h, or link the Fortran module",
+        )?;
+        // SAFETY: `stencil.h` gives this symbol this type in every version of the interface.
+        let built_for =
+            unsafe { std::mem::transmute::<usize, extern "C" fn() -> c_int>(version) }();
+        if (1..=INTERFACE_VERSION).contains(&built_for) {
+            return Ok(());
+        }
+        Err(format!(
+            "its library was built for interface version {built_for}, and this worker has version \
+             {INTERFACE_VERSION}; rebuild it with this release's stencil.h"
+        )
+        .into())
+    }
+
     /// The kernel called `name`, which is valid for every instance of the same image.
-    pub fn find(&self, sibling: Option<&Sibling>, name: &str) -> Result<Function, KernelError> {
-        let root = self.roots.iter().position(|it| it.root.sibling.as_ref() == sibling);
-        let root = root.expect("an image has the siblings of all its kernels");
-        let address = self.roots[root].own_symbol(name).ok_or_else(|| {
+    pub fn find(&self, name: &str) -> Result<Function, KernelError> {
+        let address = self.own_symbol(name).ok_or_else(|| {
             format!(
                 "its library has no symbol `{name}`; check the spelling, and use extern \"C\" in \
                  C++, or bind(C) in Fortran, which makes the name lower case"
             )
         })?;
-        Ok(Function { root, offset: address - self.roots[root].base })
+        Ok(Function(address - self.base))
+    }
+
+    /// Finds a symbol in the library itself. `dlsym` also searches its dependencies, and the C
+    /// library has functions called `step` and `advance`.
+    fn own_symbol(&self, name: &str) -> Option<usize> {
+        // SAFETY: only the address is taken.
+        let address = *unsafe { self.library.as_ref()?.get::<*const c_void>(name) }.ok()?;
+        (backtrace::locate(address as usize)?.base == self.base).then_some(address as usize)
     }
 
     /// Runs one task.
@@ -520,55 +443,27 @@ impl Instance {
         }
     }
 
-    /// Makes a [set-up call](super::setup). Returns whether it may have read its partition's number.
+    /// Makes a [set-up call](super::setup).
     pub fn set_up(
         &mut self,
         function: Function,
         signature: &Signature,
         environment: Environment,
         task: &mut Task<'_>,
-    ) -> Result<bool, KernelError> {
+    ) -> Result<(), KernelError> {
         let entry = self.entry(function);
-        let call = || calls::call_watching_partition(entry, signature, task);
-        self.process.set_up(environment, || flushed(self.threads.hold(call)))
-    }
-
-    pub fn visible(&self, task: &Task<'_>) -> Visible {
-        let ProcessState { generators, fortran_seed, .. } = &self.process;
-        let generators = (generators.position(), fortran_seed.map(|it| it.1));
-        Visible { memory: self.hash_memory(task), units: self.units(), generators }
-    }
-
-    /// A copy of its memory, which must not outlive the instance or the thread.
-    pub fn back_up(&self, task: &Task<'_>) -> Backup {
-        let (variables, reached) = self.memory(task);
-        // SAFETY: the variables are mapped for as long as the instance is loaded and the thread lives.
-        unsafe { Backup::new(&[variables, reached.blocks].concat(), &self.process.allocations) }
-    }
-
-    /// Undoes the set-up call that it has just made. Returns false, and changes nothing, if it cannot.
-    pub fn undo(&mut self, before: &Visible, backup: &Backup, task: &Task<'_>) -> bool {
-        if self.units() != before.units || !backup.restore(&self.process.allocations, task) {
-            return false;
-        }
-        let (position, seed) = before.generators;
-        self.process.generators.return_to(position);
-        self.process.fortran_seed = self.process.fortran_seed.map(|it| it.0).zip(seed);
-        true
+        let call = || flushed(self.threads.hold(|| calls::call(entry, signature, task)));
+        self.process.set_up(environment, call)
     }
 
     /// The key under which the job keeps the files of the last of the set-up calls with these hashes.
-    pub fn set_up_key(&self, last: Function, calls: &[u64]) -> u64 {
-        calls.iter().fold(self.roots[last.root].root.hash, |key, call| {
-            xxh3_64_with_seed(&call.to_le_bytes(), key)
-        })
+    pub fn set_up_key(&self, calls: &[u64]) -> u64 {
+        calls.iter().fold(self.image_hash, |key, call| xxh3_64_with_seed(&call.to_le_bytes(), key))
     }
 
     fn entry(&self, function: Function) -> Entry {
         // SAFETY: the user named this symbol as a kernel, and the interface gives kernels this type.
-        unsafe {
-            std::mem::transmute::<usize, Entry>(self.roots[function.root].base + function.offset)
-        }
+        unsafe { std::mem::transmute::<usize, Entry>(self.base + function.0) }
     }
 
     /// Starts to watch its static variables. The watch must not outlive the instance.
@@ -599,11 +494,12 @@ impl Instance {
     }
 
     /// The number and the position of each Fortran unit that it has opened, if it reads any.
-    fn units(&self) -> Vec<(c_int, i64)> {
+    pub fn units(&self) -> Vec<(c_int, i64)> {
         type Tell = unsafe extern "C" fn(&c_int, &mut i64);
+        let library = self.library.as_ref().filter(|_| self.reads_units);
         // SAFETY: this is the type of Fortran's `ftell`.
-        let tell = unsafe { symbol::<Tell>(&self.roots, "_gfortran_ftell_i8_sub") };
-        let Some(tell) = tell.filter(|_| self.reads_units) else { return Vec::new() };
+        let tell = library.and_then(|it| unsafe { it.get::<Tell>("_gfortran_ftell_i8_sub") }.ok());
+        let Some(tell) = tell else { return Vec::new() };
         let position = |unit| {
             let mut position = -1;
             // SAFETY: it takes any number, and gives -1 for a unit that is not open.
@@ -656,8 +552,7 @@ impl Instance {
     /// Returns the files, unless the dynamic linker still knows a library by one of their paths.
     /// Those must stay open for good, so that no later file is mistaken for one of them.
     fn unload(&mut self) -> Option<Vec<File>> {
-        let library = Some(std::mem::take(&mut self.roots)).filter(|it| !it.is_empty())?;
-        let files = std::mem::take(&mut self.files);
+        let (library, files) = (self.library.take()?, std::mem::take(&mut self.files));
         match self.is_permanent {
             true => std::mem::forget(library),
             false => self.process.modes.isolated(|| match self.process.voice {
@@ -688,13 +583,6 @@ impl Drop for Instance {
 /// that a checkpoint holds is never run again. Code that has failed may still hold a file's lock.
 fn flushed<T, E>(outcome: Result<T, E>) -> Result<T, E> {
     outcome.inspect(|_| stencil_paths::report_open_files())
-}
-
-/// # Safety
-/// The symbol must have this type, and must be used only while `roots` are loaded.
-unsafe fn symbol<T: Copy>(roots: &[Loaded], name: &str) -> Option<T> {
-    // SAFETY: the caller vouches for it.
-    roots.iter().find_map(|it| Some(*unsafe { it.library.get::<T>(name) }.ok()?))
 }
 
 fn path(file: &File) -> String {

@@ -16,7 +16,7 @@ use super::bundle::Bundle;
 use super::context::Environment;
 use super::first_reads::FirstReads;
 use super::instance::{Function, Image, Instance, Voice};
-use super::setup::{Progress, Repetition, Setups, Sibling};
+use super::setup::{Progress, Setups};
 use super::statics::Statics;
 use super::trial::Trials;
 use super::twin::{self, Check, Verdict};
@@ -96,25 +96,16 @@ impl Library {
     pub(crate) fn load(
         code: &[u8],
         environment: Environment,
-        siblings: &[(Sibling, &[u8], Environment)],
         role: Role,
     ) -> Result<Self, KernelError> {
         let bundle = Bundle::decode(code)?.for_this_machine();
         let (kept, idle, auditors, trials) = Default::default();
-        let mut image = Image::new(role == Role::Serial);
-        image.add(None, &bundle, environment)?;
-        for (sibling, code, environment) in siblings {
-            image.add(
-                Some(sibling.clone()),
-                &Bundle::decode(code)?.for_this_machine(),
-                *environment,
-            )?;
-        }
+        let image = Image::new(&bundle, environment, role == Role::Serial)?;
         let is_bound_to_threads = image.has_thread_locals();
         let library = Self { image, role, is_bound_to_threads, kept, idle, auditors, trials };
         let first = library.another(false)?;
         if let Some(drivers) = &bundle.platform {
-            Image::platform(&bundle)?.check_against(drivers)?;
+            library.image.platform().check_against(drivers)?;
         }
         library.idle.lock().push(first);
         Ok(library)
@@ -130,7 +121,7 @@ impl Library {
         self.release_kept();
         let idle = self.idle.lock().pop();
         let pooled = idle.map_or_else(|| self.another(false), Ok)?;
-        let function = pooled.instance.find(None, name);
+        let function = pooled.instance.find(name);
         let setups = Setups::find(setups, is_setup, &pooled.instance, environment, self.role);
         self.idle.lock().push(pooled);
         let (function, setups) = (function?, setups?);
@@ -147,12 +138,9 @@ impl Library {
         let has_no_data = task.stored().next().is_none() && task.halos.is_empty();
         // `stencil run --check` compares every task, and so needs no audits.
         let is_checked = matches!(self.role, Role::Serial | Role::Isolated);
-        if !kernel.is_setup {
-            pooled.progress.settle();
-        }
         let outcome = match kernel.is_setup {
-            true if !has_caught_up => Ok(()),
-            true => self.repeat_set_up(kernel, &mut pooled, task),
+            true if !has_caught_up || pooled.progress.has_set_variables() => Ok(()),
+            true => kernel.run(&mut pooled.instance, task),
             false if has_no_data && task.reductions.is_empty() => {
                 let before = pooled.instance.hash_memory(task);
                 kernel.run(&mut pooled.instance, task)?;
@@ -194,23 +182,6 @@ impl Library {
             self.release_kept();
             let idle = std::mem::take(&mut *self.idle.lock());
             drop(idle);
-        }
-    }
-
-    /// Runs another partition's task of the set-up call that `pooled` made last.
-    fn repeat_set_up(
-        &self,
-        kernel: &Callable,
-        Pooled { instance, progress, .. }: &mut Pooled,
-        task: &Task<'_>,
-    ) -> Result<(), KernelError> {
-        match progress.repeat(instance, task) {
-            Repetition::Needless => Ok(()),
-            Repetition::Undone => kernel.setups.catch_up(instance, progress, task),
-            Repetition::InSpare => {
-                let spare = Instance::load(&self.image, Voice::Heard)?;
-                kernel.setups.make_in_spare(spare, progress, task)
-            }
         }
     }
 

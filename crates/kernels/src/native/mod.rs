@@ -8,11 +8,9 @@ mod audit;
 mod bundle;
 mod calls;
 mod canaries;
-mod clashes;
 mod context;
 pub(crate) mod elf;
 mod first_reads;
-mod generators;
 mod guard;
 mod instance;
 mod last_words;
@@ -29,7 +27,6 @@ mod statics;
 mod stops;
 mod trial;
 mod twin;
-mod watched;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
@@ -49,7 +46,7 @@ use self::instance::{Function, Instance};
 pub use self::level::instruction_levels;
 use self::library::Library;
 pub use self::setup::SetupCall;
-use self::setup::{Setups, Sibling};
+use self::setup::Setups;
 use crate::{Role, Signature, arena};
 
 /// Encoded, it is the [`KernelSpec::config`] of a native kernel.
@@ -72,12 +69,9 @@ impl NativeConfig {
     }
 }
 
-/// A library's code, and the others that are loaded with it.
-type CodeKey = (CodeHash, Vec<Sibling>);
-
 /// The libraries of one job. They are unloaded when this and their kernels have been dropped.
 #[derive(Default)]
-pub(crate) struct Libraries(Arc<Mutex<BTreeMap<CodeKey, Arc<Library>>>>);
+pub(crate) struct Libraries(Arc<Mutex<BTreeMap<CodeHash, Arc<Library>>>>);
 
 impl Libraries {
     pub fn changed_variables(&self) -> Vec<String> {
@@ -103,31 +97,23 @@ impl Libraries {
     ) -> Result<NativeKernel, KernelError> {
         let mut config: NativeConfig =
             postcard::from_bytes(&spec.config).map_err(|_| "its config is damaged")?;
+        let mut first =
+            DriverContext::first_for(hash, schema).unwrap_or_else(|| config.context.clone());
         let earlier = config.setups.iter_mut().filter_map(|call| call.context.as_mut());
-        earlier.chain([&mut config.context]).try_for_each(DriverContext::reveal_secrets)?;
-        let shipped = |hash| {
-            let mut first = DriverContext::first_for(hash, schema);
-            first.iter_mut().try_for_each(DriverContext::reveal_secrets)?;
-            let code = schema.code.get(&hash).ok_or("its code was not shipped")?;
-            let first = first.unwrap_or_else(|| config.context.clone());
-            Ok::<_, KernelError>((&code[..], Environment::new(first, role)))
-        };
-        let mut siblings = Vec::<(Sibling, _, _)>::new();
-        for sibling in config.setups.iter().filter_map(SetupCall::sibling) {
-            if siblings.iter().all(|(known, ..)| *known != sibling) {
-                let (code, first) = shipped(sibling.code)?;
-                siblings.push((sibling, code, first));
-            }
-        }
-        let (code, first) = shipped(hash)?;
-        let key = (hash, Vec::from_iter(siblings.iter().map(|it| it.0.clone())));
+        earlier
+            .chain([&mut first, &mut config.context])
+            .try_for_each(DriverContext::reveal_secrets)?;
+        let first = Environment::new(first, role);
         let (environment, mut loaded) =
             (Environment::new(config.context.clone(), role), self.0.lock());
-        let library = match loaded.get(&key) {
+        let library = match loaded.get(&hash) {
             Some(library) => library.clone(),
-            None => Arc::new(Library::load(code, first, &siblings, role)?),
+            None => {
+                let code = schema.code.get(&hash).ok_or("its code was not shipped")?;
+                Arc::new(Library::load(code, first, role)?)
+            }
         };
-        loaded.insert(key, library.clone());
+        loaded.insert(hash, library.clone());
         let callable = library.find(&spec.name, config, environment)?;
         let name = spec.name.clone();
         // The system calls of an installed library would be refused by the view, and not be noticed.
