@@ -1,5 +1,13 @@
 STENCIL := target/release/stencil
-PYTHON_SOURCES := python $(addprefix testing/known_issues/,test_known_issues.py answers operations refusals security) \
+# The other scripts in these folders are older than the lints.
+LINTED_SCRIPTS := driver/rerun_repeats_a_later_scripts_job leader/brief_stalls_of_a_link_are_waited_out \
+	leader/cap_is_dropped_when_saves_fail leader/few_long_iterations_stay_on_slow_machines \
+	leader/forced_start_on_a_slow_network leader/harmful_moves_cost_a_short_job \
+	leader/notice_with_no_controller leader/relief_takes_over_three_seconds \
+	leader/resumed_leader_replaces_a_commit leader/starved_machine_sets_the_pace \
+	leader/unreadable_disk_holds_a_capped_job leader/wave_of_failures_stalls_a_calm_job \
+	leader/two_recalls_during_moves saved/mpi_export_needs_an_earlier_output
+PYTHON_SOURCES := python $(addprefix testing/known_issues/,test_known_issues.py answers costs operations refusals security $(LINTED_SCRIPTS:%=%.py)) \
 	testing/audit testing/faults/src crates/dashboard/tests examples bench docs/site
 
 # The versions that `import stencil` accepts.

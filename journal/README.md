@@ -197,6 +197,8 @@ These replace much of what the entries above say about capture, machines and fil
 - [small-ocean.md](small-ocean.md): why the one-degree ocean is slower than MPI, and five rules for idle cores that did not clearly help.
 - [last-sweeps.md](last-sweeps.md): 28,000 new seeds, and the repros of earlier bugs.
 - [final-figures.md](final-figures.md): 762cee53 in turn with 2c8e4fa, 80b0278 and e474ca15, on one host.
+- [costs-of-the-last-fixes.md](costs-of-the-last-fixes.md): 3ba2ad6d and ebe19ecb in turn with 9819ecfa.
+- [last-checks.md](last-checks.md): records of faults, new seeds and earlier testers' scripts, with what failed.
 
 ## The code
 

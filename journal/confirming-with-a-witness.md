@@ -39,9 +39,9 @@ In each of these, every disk in reach is just as in a run in which the promises 
 | The harmful run | The sound run that looks the same |
 |---|---|
 | Three of four nodes are down, and the fourth records a request. It is lost, and the three return, with backups of the controllers from when they went down | The power failed at that moment, and one node did not return. Promise 9 covers both halves, as [the claim on witnesses](witnesses.md#what-must-wait) shows |
-| Controllers on empty folders meet only a node that has never run | A new cluster, which must start unattended |
+| Controllers on empty folders meet only a node that has never run, and [could leave no mark](bugs/empty-controllers-beside-a-new-node.md) in the cluster's folder | A new cluster, which must start unattended |
 | A restored folder is given `--trust-disk`, beside new nodes alone | The folder was not restored, and the operator's word is true |
-| A rack with most of the old controllers and a witness is cut off from a recovered cluster | The rest of the cluster has failed, and nobody has recovered anything |
+| A rack with most of the old controllers and a witness is cut off from a recovered cluster, and has read no mark of that | The rest of the cluster has failed, and nobody has recovered anything |
 
 ## The main job, and an upgrade
 
@@ -53,3 +53,24 @@ Commit cdadf198 has this change, the encrypted log and the checks of every nativ
 | Seconds for the Fortran ocean example's 30 days, from start to exit | 25.0, 23.3, 24.6 | 25.5, 29.9, 25.0 |
 
 That example also went through an upgrade from 9819ecfa in mid-run, a killed leader and a lost durable node. After 3,600 steps it had the reference's digest and all its 40 records.
+
+## The promise that this gave up, and why it cannot be kept
+
+Commit 9819ecfa promised these three things, the first with an exception for just this case.
+
+1. An accepted request is never lost, even if most controllers come back on old disks.
+2. A majority goes on after a power cut, once its witnesses are back.
+3. While all controllers are up, absent witnesses cause one pause of at most the failure timeout, at a commit or at a restart.
+
+**At a commit.** Stop the nodes, and at that moment take images of the disks of B and C. By (3), A, B and C accept a request. Stop them, put the images back, and start B, C and the nodes.
+Every disk that is up is now, bit for bit, as after a power cut at the first moment from which A never returned. By (2) the cluster goes on, against (1). So it is not enough that every controller holds an entry.
+To give up (2) in place of (3) does not help. With an image of A too, this is a power cut from which everything has returned.
+
+**At a restart.** Take images of all controllers, accept a request with the nodes up, and stop everything. Put the images back, and start the controllers alone, or beside a new node.
+They are as after a power cut at the time of the images. By (3) they lead, and show a state without the request, against (1).
+
+Neither run depends on the number of controllers or on the kind of request. Nor does a file in the cluster's folder help, since that may be read-only, or on the same images. So (1) and (3) conflict whenever no witness is up, and we keep (1).
+(3) holds as long as one listed witness is up, and at a commit as long as any node is. `cli/tests/cluster/lost_commits.rs` runs the remedy that each wait names.
+
+We considered having a controller note its log's inode and time of birth, and wait only if those had changed. That tells a restore into a new folder from a power cut.
+But an image keeps both, and so does `cp` over the old files, so accepted requests could be lost again. It was not run.

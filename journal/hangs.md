@@ -20,8 +20,8 @@ of those. A bug that loses a message does none of them. The job would hold its m
 When the job has waited 5 s for the same grant, fetch or replay, the leader probes every member, and again
 every 5 s. So a job that advances sends nothing extra. Each answers whether a task is running or ready or a
 checkpoint is being read, how many tasks and frames it has handled, and how much its links have yet to send.
-If all answer, none is busy and nothing differs for twelve rounds, the job has hung. That is 60 s, twice the longest
-timeout of a connection, and about 70 s after the last progress.
+If all answer, none is busy and nothing differs for eight rounds, the job has hung. That is 40 s, more than the longest
+timeout of a connection, and about 50 s after the last progress. It was [twelve at first](bugs/wedged-link.md).
 
 The hang is logged as an event that names the hindmost partition and what it waits for, and the job rolls
 back. At first the third hang in one iteration failed the job. Now [the wait doubles instead](suspicion.md), since a very slow link looks the same.
@@ -34,5 +34,5 @@ broken promise, in the simulator and on real processes, unless the test itself l
 - A member that does not answer is not counted as idle, since a large grant may be ahead of the probe. A worker
   that is deadlocked inside is [restarted after a minute](bugs/deadlocked-worker.md).
 - A kernel that never returns is no hang. The same probes [find it](stragglers.md#stuck-tasks).
-- A link that is wedged for good, yet answers heartbeats, makes the job roll back at ever longer intervals. Its machine is not left out.
-- A failover starts the 70 s afresh.
+- A link that is wedged for good, yet answers heartbeats, [puts one of its machines out](bugs/wedged-link.md). That machine is tried again every 16 minutes, at the cost of another hang.
+- A failover starts the 50 s afresh, as it does the bound of promise 9.

@@ -1,7 +1,7 @@
 # Tests that were loosened with no second reader
 
 After 2c8e4fa, some tests were changed and nobody else checked them. An independent checker (a model) has now read each change, and each test as it stands at 2d7ce8d2.
-It ran nothing, so the edits below are untried. **Four changes left less checked than before, and the audit's two false alarms are not mended.**
+It ran nothing. **Four changes left less checked than before, and the audit's two false alarms were not mended.** Its edits [have since been made](#what-came-of-them).
 
 | Change | Was the old test wrong? | Is today's as strict? |
 |---|---|---|
@@ -25,3 +25,13 @@ It ran nothing, so the edits below are untried. **Four changes left less checked
 4. Restore `record`, `disks` and `check` in `testing/faults/src/main.rs`, with `check/calendar.rs`, its callers and its test, from the parent of a69c531c. No smaller edit does it. The changelog states the loss.
 5. In `testing/audit/driver.py`, give `stir` a last parameter `n: int` on line 431, and pass `n` after `flux` on line 444.
 6. In `testing/audit/checks/checkpoints.py`, line 188, compare `(event["iteration"] or max(starts))` with the wait. A return to an export from before a change of the input is then still a break.
+
+## What came of them
+
+| Edit | Outcome |
+|---|---|
+| 1 | Made, and the seeds pass. Seed 187809420 is now [a scenario](bugs/jobs-that-never-end.md) |
+| 2 | The test's 24 seeds give 0.9558, so 0.96 fails. Without the two changes that the test guards, they give 0.9512. The bound is now 0.955, which fails without them |
+| 3 | Made. The forced start still stalls for 102 s, and is `leader/forced_start_on_a_slow_network`. Seed 111007566 passes |
+| 4 | Made. The commands are those of `stencil-lab`. Their unit tests pass, but they were not run on separate machines |
+| 5, 6 | Made, and only linted. No audit has run since |

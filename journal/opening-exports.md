@@ -34,3 +34,4 @@ For any other export, each name passes a gate. Checking only the calls would not
 
 A forged state can call the script's own functions with its own values. It can also give NumPy an array of objects with forged pointers, which no list of names prevents.
 Only a format of our own would end that, and it could not hold other packages' objects.
+To forbid calls of the script's functions during the load would not do either: a sound `State` may hold a `partial`, a `defaultdict` or an iterator that calls one later. To refuse every unsigned `State` would end it, but earlier releases signed none, and their exports must resume.

@@ -116,8 +116,8 @@ One that only reads it does not, since the script may have an input open.
 
 ### What remains
 
-- A task that was changing files when its job was cancelled or failed can finish, unless a later job's task has come to that file system. That job must be on the same cluster, which must still list the old one.
+- A task that was changing files when its job was cancelled or failed can finish [the writes that pass no check](bugs/late-write-to-an-open-file.md), unless a later job's task has come to that file system. That job must be on the same cluster, which must still list the old one.
   Nothing stops such a task's static program from opening a file by name.
-- A log that the script or another program has open keeps its inode, so a woken task may add to it.
+- A log that the script or another program has open keeps its inode, so a woken task may add to it in the same ways.
 - Owners and extended attributes are not put back. Nor is what a library does while it is loaded, or a file that a repeated set-up call has made and still has open.
 - A call that has passed the gate cannot be stopped, such as one on its way to a file server. A client may also have the link in its cache, if it is paused just after the check. No network file system was tried.

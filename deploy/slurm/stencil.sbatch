@@ -46,8 +46,15 @@ restart=$shared_restart${member:+/member$member}
 # Exports of the script's other jobs, and what one batch job tells the next.
 other_jobs=$restart/other-jobs notes=$restart/.batch
 line=$(printf '%q ' "$@")
-# The same, with the variables that it was submitted with.
-whole_line=$line$(env -0 | grep -zvE '^(SLURMD?_\w+|STENCIL_CLUSTER|TMPDIR|HOSTNAME|_)=' | sort -z | sha256sum)
+# The same, with the variables that it was submitted with, but for those of its machine and its login.
+own='SLURMD?_\w+|STENCIL_CLUSTER|TMPDIR|HOSTNAME|_|OLDPWD|STY|WINDOWID|DISPLAY|XAUTHORITY|KRB5CCNAME|TERM(CAP|_PROGRAM\w*|_SESSION_ID)?'
+own+='|TMUX(_PANE)?|SSH_(TTY|CLIENT|CONNECTION|AUTH_SOCK|AGENT_PID)|XDG_SESSION_\w+|DBUS_SESSION_BUS_ADDRESS|VSCODE_\w+'
+line_without() { echo "$line$(env -0 | grep -zvE "^($1)=" | sort -z | sha256sum)"; }
+whole_line=$(line_without "$own")
+# A driver adds these. One that submits its line before its job has finished means that job to be carried on.
+drivers_line=by-driver:$(line_without "$own|STENCIL_\w+|LD_PRELOAD|PYTHONHASHSEED|SHLVL|LC_CTYPE")
+[[ -z ${STENCIL_UNFINISHED:-} ]] && submitted_as=$whole_line || submitted_as=$drivers_line
+unset STENCIL_UNFINISHED
 readonly OUT_OF_TIME=75 JOIN_SECONDS=60 STRANDED_SECONDS=30 WATCH_SECONDS=600
 readonly ENDED='finished|failed|cancelled' FINISHED='"state":"finished"'
 # A checkpoint is not shown as saved while a part of its job's record is out of reach.
@@ -160,6 +167,7 @@ create_cluster() {
     fi
     may_remove=1
     echo "$SLURM_JOB_NODELIST" >"$STENCIL_CLUSTER/nodelist"
+    echo "$STENCIL_JOB" >"$STENCIL_CLUSTER/job-name"
     for n in "${!leaders[@]}"; do echo "${leaders[n]} ${addresses[n]}"; done >"$STENCIL_CLUSTER/placement"
 }
 
@@ -279,14 +287,15 @@ replace_controller() {
 
 # Prints the state of the latest job of this name, or nothing if there is none. Fails without a leader.
 job_state() {
-    "$STENCIL" jobs --json | { grep -F "\"name\":\"$STENCIL_JOB\"" || true; } | sed -n '$s/.*"state":"\([^"]*\)".*/\1/p'
+    "$STENCIL" jobs --json | { grep -F "\"name\":\"$1\"" || true; } | sed -n '$s/.*"state":"\([^"]*\)".*/\1/p'
 }
 
 # Makes each job that has an export from its newest one. The driver makes the others.
 begin_job() {
     local name listed
     if ! has_export; then
-        rm -f "$notes"/{commands,after-a-finished-job}
+        rm -f "$notes"/{commands,first-command,after-a-finished-job}
+        echo "$line" >"$STENCIL_CLUSTER/first-command"
         [[ -z $member ]] || ! holds_export "$shared_restart" ||
             refuse "the export in $shared_restart may be another member's. Move it to $restart if it is this one's."
         return 0
@@ -308,16 +317,21 @@ begin_job() {
 
 # Readies the job of a cluster that has been started again. Nothing may be removed unless it is found.
 recover_job() {
-    local state jobs name listed
+    local state jobs name listed job=$STENCIL_JOB
     jobs=$("$STENCIL" jobs --json)
-    state=$(job_state)
+    state=$(job_state "$job")
+    # The command may have given its job another name than the batch job's.
+    if [[ -z $state && -n $jobs ]] && grep -qsxF -- "$STENCIL_JOB" "$STENCIL_CLUSTER/job-name"; then
+        name=$(names <<<"${jobs%%$'\n'*}")
+        job=$(unescaped "$name") state=$(job_state "$name")
+    fi
     # Slurm may requeue a batch job before its driver has opened anything.
     [[ -n $state || -z $jobs${STENCIL_RECOVER:-} ]] ||
         refuse "${STENCIL_CLUSTER##*/} has no job called $STENCIL_JOB; give the --job-name that it had."
     if [[ $state == cancelled || $jobs == *"$FINISHED"* ]]; then
         if ! grep -qvE '"state":"(finished|cancelled)"' <<<"$jobs"; then
             may_remove=1
-            refuse "$STENCIL_JOB is $state already, so its driver is not run again."
+            refuse "$job is $state already, so its driver is not run again."
         fi
         [[ ${STENCIL_RERUN:-} == 0 ]] || refuse "the script would repeat a job that has ended, over its results," \
             "on its way to a later one. Move those results away, and any exports in $restart," \
@@ -330,7 +344,7 @@ recover_job() {
     elif [[ -z $state || ($state == failed && ! $jobs =~ $HAS_WORK) ]]; then
         begin_job
     else
-        [[ $state != failed ]] || "$STENCIL" retry "$STENCIL_JOB" >&2
+        [[ $state != failed ]] || "$STENCIL" retry "$job" >&2
         echo "stencil: going on from the stores that were kept on $earlier_nodes" >&2
         is_rerun=1
     fi
@@ -363,6 +377,8 @@ prepare_export() {
     [[ $1 != "$STENCIL_JOB" ]] || folder=$restart
     mkdir -p "$notes" || return 1
     grep -qsxF -- "$line" "$notes/commands" || echo "$line" >>"$notes/commands" || return 1
+    [[ -s $notes/first-command || ! -e $STENCIL_CLUSTER/first-command ]] ||
+        cat "$STENCIL_CLUSTER/first-command" >"$notes/first-command" || return 1
     [[ $1 == "$STENCIL_JOB" || $2 != *"$FINISHED"* ]] || touch "$notes/after-a-finished-job" || return 1
     sync "$notes"/* "$notes" || return 1
     echo "$folder"
@@ -370,16 +386,20 @@ prepare_export() {
 
 export_periodically() {
     local name listed jobs folder answer
-    local -A asked=() said=()
+    local -A asked=() said=() is_failing=()
     while :; do
         jobs=$("$STENCIL" jobs --json 2>/dev/null) || true
         mapfile -t listed < <(unfinished <<<"$jobs" | names)
         for name in "${listed[@]}"; do
             name=$(unescaped "$name")
-            [[ -z ${asked[$name]:-} ]] || continue
-            if answer=$({ folder=$(prepare_export "$name" "$jobs") && "$STENCIL" export "$name" "$folder" --every "$1"; } 2>&1); then
+            if [[ -n ${asked[$name]:-} ]]; then
+                answer=$("$STENCIL" events "$name" --json 2>/dev/null | grep -E '"event":"export(ed|_failed)"' | tail -n 1 |
+                    sed -nE '/"event":"export_failed"/s/.*"reason":"(([^"\\]|\\.)*)".*/\1/p') || true
+                [[ -z $answer || -n ${is_failing[$name]:-} ]] || echo "stencil: an export of $name has failed: $answer" >&2
+                is_failing[$name]=$answer
+            elif answer=$({ folder=$(prepare_export "$name" "$jobs") && "$STENCIL" export "$name" "$folder" --every "$1"; } 2>&1); then
                 asked[$name]=1
-            elif [[ $answer != "${said[$name]:-}" ]]; then
+            elif [[ $answer != "${said[$name]:-}" && $answer != *"it has not run yet"* ]]; then
                 said[$name]=$answer
                 echo "stencil: $name has no periodic exports yet: $answer" >&2
             fi
@@ -388,11 +408,11 @@ export_periodically() {
     done
 }
 
-# Exports a job. While no controller leads the outcome is unknown, so it asks again under one key.
+# Exports a job, and holds it there. While no controller leads the outcome is unknown, so it asks again under one key.
 export_job() {
     local key=export-$SLURM_JOB_ID-$RANDOM$RANDOM code
     for _ in {1..20}; do
-        "$STENCIL" export "$@" --key "$key" >&2 && return 0
+        "$STENCIL" export "$@" --last --key "$key" >&2 && return 0
         code=$?
         ((code == 4)) || break
     done
@@ -438,13 +458,46 @@ has_only_finished_jobs() {
 
 # A batch job that was queued to carry this run on must not repeat it. One that is submitted later may.
 # Without an export to carry on from, that is one which waits for another, and is the same in every way.
+# `$1` is `finished` if the driver has succeeded, and `ended` if only a job of its has.
 tell_queued_jobs() {
-    local id dependency repeat=$whole_line
+    local id dependency repeat=$whole_line$'\n'$drivers_line
     ! has_export || repeat=$line
     while read -r id dependency; do
         [[ $id == *"$member" && ($repeat == "$line" || $dependency == *unfulfilled*) ]] || continue
-        mkdir -p "$notes" && echo "$repeat" >"$notes/finished-before-$id" && sync "$notes"/* "$notes"
+        mkdir -p "$notes" && echo "$repeat" >"$notes/$1-before-$id" && sync "$notes"/* "$notes"
     done < <(squeue --noheader --me --array --name="$SLURM_JOB_NAME" --states=PENDING --format='%i %E')
+}
+
+# Whether the queued batch jobs of this run were told that, and this is one of them.
+was_told() { grep -qsxF -e "$line" -e "$submitted_as" "$notes/$1-before-$slurm_id"; }
+
+# Tells queued batch jobs as soon as the job has finished, since this one may be cut short with no warning.
+watch_for_finish() {
+    local is_told=''
+    while sleep 2; do
+        if [[ $(job_state "$STENCIL_JOB") == finished ]] || has_only_finished_jobs; then
+            [[ -n $is_told ]] || { tell_queued_jobs ended && is_told=1; } || true
+        elif [[ -n $is_told ]] && current_jobs >/dev/null; then
+            rm -f "$notes"/ended-before-* && is_told=''
+        fi
+    done 2>/dev/null
+}
+
+# Sets `driver_command`. The line that began this run from another's export goes on from its own, once it has one.
+choose_driver_command() {
+    driver_command=("$@")
+    # The words after an MPI program's name are its own.
+    [[ -n $is_rerun && ${1##*/} == stencil && ${2:-} != mpirun ]] && grep -qsxF -- "$line" "$notes/first-command" || return 0
+    driver_command=()
+    while (($# > 0)) && [[ $1 != -- ]]; do
+        case $1 in
+        --resume-from) shift ;;
+        --resume-from=*) ;;
+        *) driver_command+=("$1") ;;
+        esac
+        shift
+    done
+    driver_command+=("$@")
 }
 
 # Runs a function in the background, until the clean-up. Bash reports the killing of any job that it owns.
@@ -481,7 +534,7 @@ clean_up() {
         echo "stencil: the work is not exported, so the nodes keep their stores. To go on from them," \
             "submit the same line with STENCIL_RECOVER=${STENCIL_CLUSTER##*-} and --nodelist=$nodelist" >&2
     fi
-    [[ -z $has_finished || -n $is_exported ]] || tell_queued_jobs
+    [[ -z $has_finished || -n $is_exported ]] || tell_queued_jobs ended
     ((code == OUT_OF_TIME)) && [[ -z $is_exported ]] && code=1
     stop_processes
     [[ ! -e $STENCIL_CLUSTER/disposable ]] || rm -rf "$STENCIL_CLUSTER"
@@ -514,7 +567,7 @@ await_driver() {
         if [[ -n $has_finished ]] && { [[ -z $is_exported ]] || has_only_finished_jobs; }; then
             echo "stencil: the job has finished, so its driver has the time that is left" >&2
             rm -f "$STENCIL_HALT"
-            tell_queued_jobs || true
+            tell_queued_jobs ended || true
             code=0 is_exported=''
             wait "$driver" || code=$?
             return 0
@@ -531,9 +584,12 @@ earlier_nodes=$SLURM_JOB_NODELIST watchers=() without_log=()
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 if ! is_private "$STENCIL_CLUSTER" && is_private "$at_home"; then STENCIL_CLUSTER=$at_home; fi
 # The folder is there already in a recovery, and when Slurm has requeued this batch job under its old id.
-if grep -qsxF -e "$line" -e "$whole_line" "$notes/finished-before-$slurm_id"; then
+if was_told finished; then
     echo "stencil: $STENCIL_JOB finished while this batch job was queued, so it is not run again" >&2
     exit 0
+elif was_told ended && [[ ${STENCIL_RERUN:-} != 0 ]]; then
+    refuse "a job of $STENCIL_JOB finished while this batch job was queued, but its driver did not succeed." \
+        "To run that job again, move its results away, and submit the same line with STENCIL_RERUN=0."
 elif is_own "$finished_mark"; then
     rm "$finished_mark"
     refuse "$STENCIL_JOB had finished before this batch job was requeued, so its driver is not run again."
@@ -574,6 +630,7 @@ else
     begin_job
 fi
 may_hold_work=1
+in_background watch_for_finish
 export STENCIL_HALT=$STENCIL_CLUSTER/.stencil-halt-$$-$RANDOM
 if [[ -n ${STENCIL_EXPORT_EVERY:-} ]]; then
     in_background export_periodically "$STENCIL_EXPORT_EVERY"
@@ -581,18 +638,19 @@ fi
 
 # A driver that is killed carries on when it is run again, unless a job of its has ended. It would then begin
 # a new job over the results. STENCIL_RERUN has the leader refuse that, since a job can end at any moment.
+choose_driver_command "$@"
 for _ in 1 2 3 4 5; do
-    STENCIL_RERUN=$is_rerun STENCIL_JOB_FAMILY=$$-$RANDOM:$STENCIL_JOB "$@" &
+    STENCIL_RERUN=$is_rerun STENCIL_JOB_FAMILY=$$-$RANDOM:$STENCIL_JOB "${driver_command[@]}" &
     driver=$!
     await_driver
     driver='' is_rerun=1
     ((code > 128)) || break
-    if [[ $(job_state) =~ ^($ENDED)$ || $("$STENCIL" jobs --json) == *"$FINISHED"* ]]; then
+    if [[ $(job_state "$STENCIL_JOB") =~ ^($ENDED)$ || $("$STENCIL" jobs --json) == *"$FINISHED"* ]]; then
         echo "stencil: the driver was killed after a job of its had ended, so it is not run again" >&2
         break
     fi
 done
 if ((code != 0)) && [[ -n $is_recovery ]] && is_stranded; then give_up_stores "$NO_COPIES"; fi
 has_driver_ended=1
-((code != 0)) || tell_queued_jobs || true
+((code != 0)) || tell_queued_jobs finished || true
 exit "$code"

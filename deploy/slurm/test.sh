@@ -372,6 +372,15 @@ test_a_requeued_job_goes_on_from_its_stores() {
     expect_digest "${JOB[@]}"
 }
 
+test_a_requeued_job_goes_on_under_the_name_that_its_command_gave_it() {
+    write_model
+    submit sea 1 run model.py --name other -- stuck
+    eventually test -e stuck
+    requeue
+    expect_end 0
+    expect_log "from the stores" "the total is 320.0"
+}
+
 test_a_job_that_is_requeued_on_other_nodes_keeps_its_stores() {
     write_model
     ON=n1 submit moved 1 run model.py -- stuck
@@ -644,6 +653,17 @@ test_an_allocation_that_was_queued_behind_the_last_does_not_repeat_it() {
     [[ $(wc -l <opened) == 3 ]]
 }
 
+test_nor_does_one_that_was_queued_from_another_login() {
+    write_mortal
+    local first
+    first=$(SSH_TTY=/dev/pts/1 sbatch --parsable --hold --job-name=chain "$script" "$STENCIL" run mortal.py -- never)
+    id=$(SSH_TTY=/dev/pts/2 TERM=screen XDG_SESSION_ID=7 OLDPWD=/ \
+        sbatch --parsable --dependency=singleton --job-name=chain "$script" "$STENCIL" run mortal.py -- never)
+    scontrol release "$first"
+    expect_end 0
+    [[ $(wc -l <opened) == 1 ]]
+}
+
 test_a_scripts_second_job_is_exported() {
     write_model
     sed -i 's/^ARGUMENTS/with stencil.Job() as first: first.graph(1)\n&/' model.py
@@ -755,6 +775,64 @@ test_a_queued_allocation_does_not_repeat_a_job_whose_script_failed_after_it() {
     [[ $(wc -l <results) == 1 ]]
 }
 
+test_nor_one_whose_batch_job_was_cancelled_after_it() {
+    printf '%s\n' 'import stencil, time' 'with stencil.Job() as job: job.graph(1)' \
+        'print(file=open("results", "a"), flush=True)' 'time.sleep(600)' >plot.py
+    local first
+    first=$(sbatch --parsable --hold --job-name=chain "$script" "$STENCIL" run plot.py)
+    id=$(sbatch --parsable --dependency=singleton --job-name=chain "$script" "$STENCIL" run plot.py)
+    scontrol release "$first"
+    eventually test -e "chain.restart/.batch/ended-before-$id"
+    scancel "$first"
+    expect_code 1
+    expect_log "its driver did not succeed"
+    [[ $(wc -l <results) == 1 ]]
+}
+
+test_a_queued_allocation_carries_on_after_a_failed_script_if_the_user_asks() {
+    printf '%s\n' 'import stencil' 'with stencil.Job() as job: job.graph(1)' \
+        'print(file=open("results", "a"), flush=True)' 'raise SystemExit(open("results").read() == "\n")' >plot.py
+    local first
+    export STENCIL_RERUN=0
+    first=$(sbatch --parsable --hold --job-name=chain "$script" "$STENCIL" run plot.py)
+    id=$(sbatch --parsable --dependency=singleton --job-name=chain "$script" "$STENCIL" run plot.py)
+    scontrol release "$first"
+    expect_code 0
+    [[ $(wc -l <results) == 2 ]]
+}
+
+test_a_chain_that_submits_itself_ends_once_its_job_has_finished() {
+    cat >chain.py <<EOF
+import os, subprocess, sys, stencil
+with stencil.Job() as job:
+    job.graph(1)
+    if not os.path.exists("results"):
+        after = "--dependency=afterany:" + os.environ["SLURM_JOB_ID"]
+        subprocess.run(["sbatch", after, "--job-name=chain", "$script", "$STENCIL", "run", "chain.py"], check=True)
+print(file=open("results", "a"), flush=True)
+EOF
+    submit chain 1 run chain.py
+    expect_code 0
+    grep -q "finished while this batch job was queued" slurm-*.out
+    [[ $(wc -l <results) == 1 ]]
+}
+
+test_but_one_that_is_submitted_after_the_job_or_with_another_path_is_a_new_run() {
+    cat >years.py <<EOF
+import os, subprocess, sys, stencil
+with stencil.Job() as job: job.graph(1)
+print(file=open("results", "a"), flush=True)
+if open("results").read() == "\n":
+    after = "--dependency=afterok:" + os.environ["SLURM_JOB_ID"]
+    subprocess.run(["sbatch", after, "--job-name=chain", "$script", "$STENCIL", "run", "years.py"], check=True)
+EOF
+    id=$(sbatch --parsable --hold --job-name=chain "$script" "$STENCIL" run years.py)
+    PYTHONPATH=other sbatch --dependency=singleton --job-name=chain "$script" "$STENCIL" run years.py
+    scontrol release "$id"
+    expect_code 0
+    [[ $(wc -l <results) == 3 ]]
+}
+
 test_an_allocation_that_a_driver_submitted_goes_on_from_the_export() {
     write_model
     submit sea 3 run model.py -- unstable
@@ -764,6 +842,34 @@ test_an_allocation_that_a_driver_submitted_goes_on_from_the_export() {
     has_logged "the total is 320.0"
     # Only a driver that has taken up the export compares itself with it.
     has_logged "the script differs from the exported one"
+}
+
+test_a_line_that_branches_from_another_run_goes_on_from_its_own_export() {
+    write_model
+    submit spinup 3 run model.py -- unstable
+    expect_end 1
+    submit sea 1 run model.py --resume-from spinup.restart -- stuck
+    eventually test -e stuck
+    scancel --batch --signal=USR1 "$id"
+    expect_end 75
+    # A line that asks for another export is refused, however often it is submitted.
+    cp -a spinup.restart other.restart
+    for _ in 1 2; do
+        submit sea 1 run model.py --resume-from other.restart -- stuck
+        expect_end 3
+    done
+    submit sea 1 run model.py --resume-from spinup.restart -- stuck
+    expect_end 0
+    expect_log "from the newest export" "the total is 320.0"
+}
+
+test_periodic_exports_that_begin_to_fail_are_reported() {
+    STENCIL_EXPORT_EVERY=1 submit sea 1 bench ring --grid 2x2 --steps 100000 --task-us 5000 --kernel wait --checkpoint-every 1
+    eventually has_event sea exported
+    eventually sh -c 'rm -rf sea.restart && : >sea.restart'
+    eventually has_logged "an export of sea has failed"
+    scancel "$id"
+    eventually queue_is_empty
 }
 
 test_periodic_exports_that_cannot_be_made_are_reported() {

@@ -627,7 +627,6 @@ So a case that a file says remains may have ended, and a script that it names in
 - [A rerun repeated an update of a file that was open during a fetch](update-across-a-fetch-is-repeated.md)
 - [The next job is given a worker that is about to end itself (open)](worker-of-a-cancelled-job.md)
 - [A launch with numbers alone was skipped in some partitions](call-skipped-in-some-partitions.md)
-- [Halos and a save pass the bound on memory](memory-for-halos-attempt.md)
 - [The C library replaced a library's own function](own-function-is-replaced.md)
 - [A twin leaked a descriptor in every task](twin-leaks-a-first-calls-file.md)
 - [A twin read on in an open unit](twin-reads-on-in-a-unit.md)
@@ -655,3 +654,122 @@ So a case that a file says remains may have ended, and a script that it names in
 - [A chain that submitted itself began at step 0](self-submitting-chain.md)
 - [Periodic exports failed silently](silent-periodic-exports.md)
 - [A warning near a first job's end lost the run](warning-between-two-jobs.md)
+- [A submitted script that was run again repeated its later jobs](rerun-repeats-a-later-job.md)
+- [A submission could not be cancelled during a later job](cancel-during-a-later-job.md)
+- [A script's second job took over another run](later-job-takes-another-run.md)
+- [Slurm's requeue refused a job that was given a name](requeue-of-a-named-job.md)
+- [An allocation that was queued from another login repeated a finished job](allocation-from-another-login.md)
+- [A periodic forcing took the record before the right one](period-takes-the-record-before.md)
+- [A file that was rolled by one cell was taken as staggered the other way](file-rolled-by-one-cell.md)
+- [A field was labelled with another field's levels](levels-of-another-field.md)
+- [A mask of tiles with another seam put the land half a turn away](mask-of-tiles-with-another-seam.md)
+- [A forcing keeps the records of a file that was replaced](forcing-keeps-replaced-records.md)
+- [A chain that submitted itself repeated its finished job](self-submitting-chain-never-ends.md)
+- [A queued allocation repeated a job whose batch job was cut short](queued-allocation-after-a-cancel.md)
+- [A queued allocation reported an unfinished run as finished](queued-allocation-says-finished.md)
+- [A job in a resumable loop took another step's job](inner-job-takes-another-steps-name.md)
+- [The halt at a time limit did not hold steps that were issued](halt-misses-issued-steps.md)
+- [`read` shuffled a mesh's field from an export](mesh-field-read-from-an-export.md)
+- [A day of NumPy's was written as infinitely many milliseconds](days-in-milliseconds.md)
+- [A regridder paired levels against their labels](regridder-pairs-levels-wrongly.md)
+- [`read` missed a coordinate that xarray shows](coordinate-that-another-variable-names.md)
+- [A Slurm line with `--resume-from` could not be submitted again](branch-line-is-refused.md)
+- [Periodic exports that failed after the first were not reported](later-periodic-exports-fail-silently.md)
+- [An upgrade from 9819ecfa repeats lines of tasks' logs](upgrade-repeats-lines-of-logs.md)
+- [`stencil.build` took another header than the compiler does](build-takes-another-header.md)
+- [Bursts of prints and the ends of long lines were silently lost](bursts-and-long-lines-of-prints.md)
+- [A set-up call did not reach a second library that shared its variables](common-library-is-split.md)
+- [A worker's cores shared the statics of a user's library](cores-share-a-librarys-scratch.md)
+- [A worker's cores shared `signgam`](cores-share-signgam.md)
+- [Ctrl-C, or an error in the script, dropped a record whose write was lost](early-end-drops-a-lost-record.md)
+- [Two libraries with equal bytes shared their constants](equal-libraries-share-constants.md)
+- [`-fconvert` had no effect in `stencil.build`](fconvert-is-ignored.md)
+- [A disk that was full for a moment failed a job as it declared an output](full-disk-refuses-a-new-output.md)
+- [A kept pointer to an input could change it unseen](kept-pointer-to-an-input.md)
+- [The C library replaced a linked library's functions and variables](linked-library-loses-its-symbols.md)
+- [Halos and a save pass the bound on memory](memory-for-halos.md)
+- [A record during a save takes more memory than is documented](memory-for-output-attempt.md)
+- [The metrics showed a cancelled job in place of a retried one](metrics-of-a-retried-job.md)
+- [A move could give partitions to a node that was stopping](move-to-a-stopping-node.md)
+- [A benchmark's account had a negative share for longer tasks](negative-share-of-lost-time.md)
+- [An MPI rank's `rmdir` deleted a file that another had just made](rmdir-deletes-a-ranks-file.md)
+- [`seed48` and `initstate` had no effect](seed-is-ignored.md)
+- [A set-up call that only drew a number was refused](set-up-call-that-only-draws.md)
+- [A table was not checked if its grid got its coordinates later](table-before-coordinates.md)
+- [Fortran summed the wrong cells of a section that `associate` had named](terms-named-by-associate.md)
+- [A vector was narrowed to the type of an array](vector-is-narrowed.md)
+- [A wedged link caused rollbacks without end, and a hang outlasted promise 9](wedged-link.md)
+- [A field was labelled with another field's staggered points](points-of-another-field.md)
+- [A forcing interpolates between files of different depths](forcing-at-two-depths.md)
+- [A replaced plain driver's compiled code went on changing files](compiled-code-of-a-replaced-driver.md)
+- [A rollback did not bring back a link that led nowhere](dangling-link-stays-removed.md)
+- [An output that one resume dropped and the next declared lost its records](dropped-output-is-overwritten.md)
+- [The wrong log led where no node of the right one was up](empty-controllers-beside-a-new-node.md)
+- [An export was useless once tasks had updated a file again](export-without-its-files.md)
+- [A rollback left what tasks had changed among installed packages](files-among-packages.md)
+- [A woken task wrote to a file that it had open](late-write-to-an-open-file.md)
+- [A rollback failed a job whose tasks list a folder that they add to](listed-folder-fails-a-replay.md)
+- [In tmpfs, an update through a mapping was not undone](mapped-update-in-memory-is-repeated.md)
+- [A submitted script's folder held what its loop had shortened or removed](own-folder-is-not-put-back.md)
+- [A plain rerun with other arguments removed its job's results](plain-rerun-with-other-arguments.md)
+- [A resume in a copied folder knew none of the job's files](resume-in-a-copied-folder.md)
+- [A resume left holes in NetCDF files that are split by dates](resume-leaves-holes-in-netcdf-files.md)
+- [A resume repeated tasks' updates of a file that they first used after the export](resume-repeats-a-later-update.md)
+- [A rollback missed what belongs to a file and not to its name](rollback-goes-by-names.md)
+- [The export of a resumed job forgot the driver's later files](second-export-forgets-later-files.md)
+- [A submitted script's `read` and `output` ignored `os.chdir`](submitted-script-ignores-chdir.md)
+- [A partition's own log repeated lines if a stopped task had opened it twice](log-opened-twice-repeats-lines.md)
+- [A rerun or a resume finds later records in its own output](output-that-is-read-back.md)
+- [Two hosts that repeated a set-up call at once made the same draft](repeated-set-ups-share-a-draft.md)
+- [One slow store stopped a job with wide halos for minutes](slow-store-holds-wide-halos.md)
+- [A test of the mesh could hang on a busy host](test-of-severed-links-hangs.md)
+- [A kernel that depends on its automatic tiles in one step is not refused](tiles-matter-in-one-step.md)
+- [A third disk that fails its reads holds a capped job for 90 s](unreadable-third-disk-holds-a-capped-job.md)
+- [A core that caught up on a launch with numbers alone repeated its line in a log](catching-up-repeats-a-line.md)
+- [A replay's writes to a former log went nowhere](replay-writes-to-nothing.md)
+- [A new log with a second name failed its replay](new-log-with-a-second-name.md)
+- [A resume refuses a link to a task's file (open)](resume-refuses-a-link.md)
+- [A resume was denied clearing its kernels' scratch folder](cleared-scratch-folder.md)
+- [Two libraries that each set a common one up failed the job](common-library-is-set-up-twice.md)
+- [An output gave a computed field another field's coordinates](computed-field-with-anothers-coordinates.md)
+- [Libraries that linked to their own copies of a file shared Fortran's units](copies-of-a-file-are-loaded-together.md)
+- [A `read` replaced the levels that the script had declared](declared-levels-were-replaced.md)
+- [An export claimed the inputs of another run whose results had the same names](export-among-another-runs-results.md)
+- [One library's `-fconvert` swapped the bytes that another read](fconvert-reaches-another-library.md)
+- [A resume in a folder that was copied after later steps repeated their updates](folder-copied-after-later-steps.md)
+- [A last export waited for blocks that had been recalled](last-export-waits-for-recalled-blocks.md)
+- [Two libraries each got the other's `stencil_init`](libraries-get-each-others-init.md)
+- [A duration of over 292,000 years was written as a wrong time](long-duration-overflows.md)
+- [A plugin could not find `y1` if the kernel had a global of that name](plugin-lacks-a-renamed-function.md)
+- [A program that a signal ended as it started was taken for a static one](program-ended-as-it-starts.md)
+- [A Slurm line that was refused ran from another export the second time](refused-branch-line-goes-on.md)
+- [A plain rerun removed its job's results after a rename or an upgrade](renamed-script-removes-results.md)
+- [A rerun was denied preparing a file that its next job had updated](rerun-cannot-prepare-a-later-jobs-file.md)
+- [A rerun that was answered from records found a later job's file](rerun-finds-a-later-jobs-file.md)
+- [A resume took what tasks did after the export for the past](resume-finds-later-traces-of-tasks.md)
+- [An array on the grid's own points was refused after a staggered one](rolled-array-after-a-staggered-one.md)
+- [A run that was moved away and back was judged by its first export](run-that-is-moved-back.md)
+- [A second export forgot the harm for which one resume is refused](second-export-forgets-harm.md)
+- [A second export hid a repeated update](second-export-hides-a-repeated-update.md)
+- [A resumed set-up could not write its file among thousands of results](set-up-file-among-many-results.md)
+- [A set-up call leaked its tables once for each partition](set-up-that-leaks.md)
+- [A buffer that one partition's set-up call gave to `stdout` was discarded](streams-buffer-is-discarded.md)
+- [A Fortran set-up call that wrote to a string crashed its worker](string-unit-crashes-a-worker.md)
+- [A C++ object of a set-up call was destroyed once for each partition](undone-call-destroys-twice.md)
+- [A Fortran set-up call that opened the model's log failed the job](undone-call-leaves-a-unit-open.md)
+- [A resume repeated an update that no driver had heard of](update-that-no-driver-heard-of.md)
+- [A job of 82057b98 could not be resumed if its set-up wrote a scratch file](upgraded-job-cannot-be-resumed.md)
+- [A fourth kill failed a script in its second job](fourth-kill-fails-a-later-job.md)
+- [A second recall, of an earlier block, is ignored (open)](two-recalls-during-moves.md)
+- [A rollback missed data among packages in /dev/shm](data-among-packages-in-memory.md)
+- [A log that a set-up call opened only in partition 0 lost its lines](log-of-one-partition.md)
+- [Stores can fill a small disk that controllers share (open)](small-disk-fills.md)
+- [Two tests failed once each, for no known cause (open)](two-unexplained-test-failures.md)
+- [A set-up call found the environment variable that another partition's had set](undone-call-keeps-its-environment.md)
+- [Arrays on opposite faces lie a cell apart](opposite-faces.md)
+- [Kernels get an older set-up call's value from a global plugin](global-plugin-has-an-older-set-up.md)
+- [Two libraries swap their `stencil_init` values in a block that is not noted](swapped-init-in-an-unseen-block.md)
+- [Tasks that write NetCDF-3 snapshots cannot be resumed over later ones](netcdf-3-snapshots-stop-a-resume.md)
+- [A kernel that touched a file could not be resumed](touch-stops-a-resume.md)
+- [Places in radians are refused if only one side says so (open)](radians-on-one-side.md)
+- [Five tests searched all of pytest's objects in each step](tests-search-all-of-pytest.md)

@@ -1,6 +1,6 @@
 # A resume gave a new empty graph another graph's edges
 
-**Found by** an independent tester (a model), on the fixes to resumes. **One case is still open.**
+**Found by** an independent tester (a model), on the fixes to resumes.
 
 **How it showed.** The exported script wired a graph in its loop. The resumed one declared those edges at once, and added an empty graph, which got them too.
 
@@ -8,8 +8,8 @@
 
 **Fix.** Shared messages count first.
 
-**What is open.** If neither empty graph has messages, the one that is declared first gets the exported edges. No fix was tried. The resume should be refused if the script has more such graphs than the export.
+Graphs with no messages [have their own page](new-graph-takes-exported-edges.md).
 
 **Cost.** None.
 
-**Tests.** `python/tests/test_resumed_empty_graphs.py`. The open case is expected to fail.
+**Tests.** `python/tests/test_resumed_empty_graphs.py`.

@@ -12,6 +12,6 @@ A launch or a fetch in the failing driver was rejected, since a retry would not 
 
 **Cost.** One export, and its room, in that case only. Ctrl-C skips it.
 
-**What remains.** If the checkpoint is from before the record, and the job fails before its replay has got there, no copy exists. A retry computes it again.
+**What remains.** If the checkpoint is from before the record, and the job fails before its replay has got there, no copy exists. A retry computes it again. [A later fix](early-end-drops-a-lost-record.md) leaves that only for the failures of kernels.
 
 **Test.** `python/tests/test_lost_records.py`.

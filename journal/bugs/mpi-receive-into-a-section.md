@@ -16,3 +16,7 @@
 **What failed:** The first fix had the modules pass descriptors. It missed `mpif.h` and wrappers, and an independent tester (a model) found that wrappers with a `type(*)` buffer no longer compiled.
 A component of an array of a derived type, such as `cells%heat`, defeated both fixes. gfortran copies it in a loop of its own, even for a descriptor, and nothing marks the copy.
 It does the same with a section that `associate` has named, as a second tester (a model) found. Descriptors served that, but the standard allows those wrappers, and not that receive.
+
+**A third attempt, which works in part.** Such a copy is freed as the call returns, unless it is on the stack. `stencil mpif90` now has the linker lead the program's calls of `free` to the library, which fails the job if it must later use a buffer that began that block.
+It cannot deliver the message, since it never learns where the copy came from. A copy of a small array of constant size is on the stack, and so is any under `-fstack-arrays`. `-fcheck=array-temps` does mark those, but only once for each line, and with no address.
+The test is `test_a_receive_into_a_freed_copy_fails_the_job`.

@@ -14,6 +14,9 @@ Restoring by those names would be a guess: the list must then be in the new orde
 Their variables and saved states can be the same. In a driver whose set has another order, the first needs the items exchanged and the second needs them left. Only the meaning of the code tells them apart.
 Refusing both, or repeating their steps, would break the promise to the second, that an unchanged script skips its finished steps. That is *rest of exchanged arrays*.
 
+A narrower refusal was later built as a prototype. A point held the hash of a string, and was refused if strings now hashed otherwise, the state had a list, and the script made a set. Under plain `python` it stopped the wrong script.
+It also refused the one with `sorted(set(...))`, and for good, since the first driver's random seed cannot be given again. Nor could it see a set of numbers or objects whose order has changed, as in `test_a_list_in_the_order_of_a_set_is_not_mixed`. It was not kept.
+
 **Cost.** A point holds those names. If there are such objects, the driver walks through the script's variables once more as the loop begins. A script that treats the exchanged items alike is refused too. Points of earlier versions are trusted as before.
 
 **Test.** `test_a_declared_list_in_another_order_is_refused` in `python/tests/test_restart.py`.

@@ -1,4 +1,4 @@
-# A patch that makes the moved tasks slower is never undone (open)
+# A patch that makes the moved tasks slower was never undone (narrowed)
 
 Reports: *harmful patch*, from [the eighteenth audit](../audits.md#the-eighteenth-audit).
 
@@ -14,4 +14,19 @@ Reports: *harmful patch*, from [the eighteenth audit](../audits.md#the-eighteent
 
 Neither undid a patch that scatters the job, since every worker receives partitions then: in the model, such a job took ten times as long as with no balancer.
 
-**Test.** `testing/known_issues/compiled/harmful_patch_stays.py`. In its control, where a move adds no cost, the balancer halves the job's time.
+**Fix.** `balancer/src/retreat.rs` keeps the way back from all patches that have yet to pass a trial, scattering included, and takes it on the first attempt's signs. It raises no bar. The balancer instead rests for a multiple of the time that was lost.
+So a receiver that was slow for a moment delays relief by seconds, and a lasting cost is seldom paid again. In one run, the case took 30 s, against 21 s with no balancer.
+
+**It came back.** CI failed on the real case, `compiled/harmful_patch_stays`: 48 s against 28 s. On a loaded host, 3 of 8 runs failed, and the worst took 66 s against 26 s. The job's events showed two causes.
+
+- A patch that cost 40% passed its trial, and became the measure of the next. A retreat went back only that far, so the losses multiplied.
+- One slow window by the clock ended the rest after a retreat.
+
+Now a loss of a tenth is enough if the job's work has grown by a tenth and a receiver's by half, and the rest goes by task time. Going by the highest load alone failed two tests of the model: a few long tasks can slow a job whose highest load has fallen, and a receiver that turns slow by itself raises that load.
+In the model, with 6 seeds on 4 and 8 workers, 23 of 24 worlds without such costs gave the same figures as before, and storms on shared machines gained half a point.
+
+**Cost.** If a receiver turns slow within seconds of a good patch, that patch is undone, and made again later.
+
+**What remains.** Moves that slow a job by less than half stay if they add little to its work or to each receiver's, since shared machines wander by that much. In the model, tasks that took 10 times as long away left a job at 0.75 of its speed. Each try still costs seconds, which is over 2% of a short job.
+
+**Test.** `r3_moves_that_add_work_*` (0.91 and 0.67 of the unbalanced speed before the second fix, 0.97 and 0.99 after), `r3_moves_that_make_their_tasks_far_slower_are_taken_back` and `r6_a_slow_worker_is_relieved_though_*`, in the balancer's `requirements.rs`. `leader/harmful_moves_cost_a_short_job`, among the known issues, shows what remains.

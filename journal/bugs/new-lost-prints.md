@@ -12,6 +12,6 @@ A review found two more losses. The driver kept only 256 messages until it showe
 
 **Cost.** The wire format changes, and each message of printed lines gets an answer. Lines can come twice after a failover or a reconnection, as the contract allows. A node keeps at most 1 MiB of them, as the leader does for a job.
 
-**Still open** (*rest of lost prints*). A leader answers a node before the driver has the lines, so they are lost if it dies first. It also drops what exceeds 256 KB in a second. No fix was tried, for lack of time: both need receipts from the driver, passed on to each node. Nor was one tried for a Python kernel's line of over 4 KB, which is cut so that it is not mixed with another process's. The cases are `prints_are_lost_in_two_failovers.py`, `prints_of_many_workers_are_lost.py` and `long_printed_line_is_cut.py`, in `testing/known_issues/compiled`.
+**Still open** (*rest of lost prints*). A leader answers a node before the driver has the lines, so they are lost if it dies first. No fix was tried: it needs receipts from the driver, passed on to each node. The case is `prints_are_lost_in_two_failovers.py`, in `testing/known_issues/compiled`. [Bursts and long lines](bursts-and-long-lines-of-prints.md) were fixed later.
 
 **Test.** `test_what_kernels_print_during_a_failover_reaches_the_user` and `test_a_driver_that_was_away_*`, in `python/tests/test_command.py`, and `the_next_leader_is_sent_the_prints_that_none_has_taken`.

@@ -4,8 +4,6 @@ These were known issues. No code was written for any of them, so none is an atte
 
 | Bug | What stands in the way |
 |---|---|
-| Export without its files | The driver's copies do not help, since tasks change these files. The export itself must take the tasks' copies of its checkpoint, before those are deleted |
-| Replaced plain driver | Its compiled code can be pointed at the fence, as [a rerun's is](plain-rerun-clears-results.md). But a paused driver's code runs before that hears of its successor, so every plain driver would need it from its start |
 | Driver that has not heard | With no leader and no successor's gate, it sees the same as a driver whose cluster is gone for good, which must be able to save its results |
 | Late write after a cancelled job | A write to an open descriptor passes no gate. To replace the file as the job ends could lose what the user is writing to it |
 | Fence on network file systems | A call that has left the client can be stopped only by the server |

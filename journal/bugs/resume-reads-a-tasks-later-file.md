@@ -1,11 +1,18 @@
-# A resumed driver reads a later version of a task's file
+# A resumed driver read a later version of a task's file
 
-**Found by** an independent tester (a model), on the files of drivers and tasks.
+**Who found it.** An independent tester (a model), on the files of drivers and tasks.
 
-**How it showed.** Tasks overwrote one file in each step, and the driver read it. If the job had gone on after its export, or had no state, the resume gave a wrong sum. A listing counted later files too.
+**How it showed.** Tasks overwrote one file in each step, and the driver read it. If the job had gone on after its export, or had no state, the resume gave a wrong sum.
 
-**Cause.** The resumed job has no history of that path.
+**Cause.** The resumed job had no history of that path.
 
-**Fix.** None yet. A refusal by the exported version was built, and undone with [the rest of its change](resumed-set-up-wipes-results.md). It had also refused a script whose tasks write the same bytes in each step.
+**Fix.** The export names the version that tasks had left, and since when. The driver is refused if it reads the file in a repeated step before then, or finds another version before a task of its own has written it.
 
-**Test.** `testing/known_issues/driver/resume_misses_a_change_to_results.py`, which is expected to fail.
+**What failed.** The first version also refused a script whose tasks write the same bytes in each step. A version now dates from the first task that left it.
+
+**What remains.** A listing counts files that the exported job made after the export. No export can name those, and they look like any file that a user has put there.
+A repeated step that reads its tasks' log finds the lines up to the export. To refuse that was tried, and refused sound scripts, which use only their own step's line.
+
+**Cost.** Each such file is hashed when the driver first reads it.
+
+**Test.** `test_a_later_version_is_not_read` in `python/tests/test_resumed_results.py`.

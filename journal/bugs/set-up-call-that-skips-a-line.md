@@ -6,6 +6,6 @@
 
 **Cause.** A call that changes no variable runs in every partition, and a unit's position lies in Fortran's run-time library.
 
-**Fix.** Units are asked for their positions before and after the call. Watching the run-time library's memory would not do, since printing changes that too. Going by what the library imports [lost files](call-skipped-in-some-partitions.md). A call that only advances Fortran's generator is still repeated.
+**Fix.** Units are asked for their positions before and after the call. Watching the run-time library's memory would not do, since printing changes that too. Going by what the library imports [lost files](call-skipped-in-some-partitions.md). A call that only advances Fortran's generator was [fixed later](set-up-call-that-only-draws.md).
 
 **Test.** `test_a_call_that_only_skips_a_line_is_made_once` in `python/tests/test_later_copies.py`.

@@ -1,4 +1,4 @@
-# The next job is given a worker that is about to end itself (open)
+# The next job was given a worker that was about to end itself
 
 **Found by** [an audit](../audits.md) (a model), once.
 
@@ -7,6 +7,9 @@
 **Cause.** A worker ends itself if a task outlasts its job by 3 s, but the leader hands it on at once. That now shows in each run with a long task of a built-in kernel.
 In a run with a Python task that slept, it did not, so what held the audit's Python task is still unknown. Workers that have run native code are restarted before their next job.
 
-**Not tried.** The leader could wait for the worker's word that its cores are free. That changes how every job after a failure gets its workers, to save about 3 s of work.
+**Fix.** A worker answers the order to leave once its last task has ended, and is not idle until then. Its hello tells a new leader that it still owes that answer.
+That covers every way to leave a job: a cancellation, a failure, a suspension, a patch and a rollback.
 
-**Test.** `hangs/next_job_gets_a_doomed_worker` among the known issues.
+**Cost.** The next job starts one round trip and at most 50 ms later. It waits up to 3 s for a worker that does not answer, and then starts on the others if they are enough.
+
+**Test.** `a_job_is_not_given_a_worker_that_is_still_in_a_task_of_a_cancelled_one`, in `testing/sim/tests/sim/stuck_tasks.rs`.

@@ -51,6 +51,7 @@ def open_checkpoint(
     for name, it in fields.data_vars.items():
         if (order := orders.get(it.attrs.get("stencil_numbers"))) is not None:
             fields[name] = it[order]
+            del fields[name].attrs["stencil_numbers"]
     # Outputs keep their records and sums in fields of their own, and regridders their weights.
     own = re.compile(r"output \d+[: ]|stencil derived: ")
     return fields.drop_vars([name for name in fields.data_vars if own.match(str(name))])

@@ -183,10 +183,12 @@ class TiledField(Field):
         with grid._axes.undone_on_error():
             if labels := Labels.of(values):
                 alignment = grid._axes.align(labels, dims, f"the array for `{self.name}`")
+                grid._axes.note_own(self.name, labels, alignment)
                 values, dims = alignment.take(unmasked(values, f"`{self.name}`")), alignment.dims
             array = contents(self.name, self.dtype, values, self.shape)
-            tables.check_order(grid._axes, values, dims, f"the table for `{self.name}`")
+            table = tables.check_order(grid._axes, values, dims, f"the table for `{self.name}`")
             self._job._native.upload(self._handle, self._pieces(array))
+        grid._axes.note_upload(self.name, table, self._job._launch_count)
         self._note_upload(
             map(np.ascontiguousarray, [array if any(array.strides) else array.flat[:1]])
         )
@@ -219,7 +221,7 @@ class TiledField(Field):
 
         axes = self.grid._axes
         dims = self._dims_among(axes.default_dims())
-        coords = axes.coordinates(dict(zip(dims, self.shape, strict=True)))
+        coords = axes.coordinates_of({self.name: dims}, dict(zip(dims, self.shape, strict=True)))
         attrs = cf.describe_items(self.name, self.attrs, self.dtype, self.dtype)
         items = self.fetch(cf.no_data(self.dtype, cf.fill_values(attrs)))
         return xarray.DataArray(items, deepcopy(coords), dims, self.name, attrs)

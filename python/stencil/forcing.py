@@ -6,7 +6,7 @@ import glob
 import os
 from collections import Counter
 from collections.abc import Iterable
-from copy import deepcopy
+from copy import copy, deepcopy
 from dataclasses import dataclass, replace
 from math import prod
 from typing import TypeAlias, get_args
@@ -23,6 +23,7 @@ from stencil._io.formats import open_variable
 from stencil._io.input import Source, Target
 from stencil._io.interpolation import Interpolator, Method, Packed, Regridding, Timeline
 from stencil._io.layout import Layout
+from stencil._io.replacements import Replacements
 from stencil._io.series import Series
 from stencil._io.weights import Side, Weights
 from stencil._shipping.files import unobserved
@@ -76,6 +77,7 @@ class Forcing(Described):
         interpolator = Interpolator(self._timeline, layout, regridding, float(options.fill))
         self._kernel = Packed(name, interpolator)
         series = self._timeline.series
+        self._replacements = Replacements()
         self.times = series.times.copy()
         """The times of its records, as the numbers that `at` takes."""
 
@@ -106,11 +108,15 @@ class Forcing(Described):
             and out._layout.kinds == own._layout.kinds
         ):
             raise BadInput(f"`out` must hold floats, and have the grid and axes of `{own.name}`")
-        clock, what = self._timeline.series.clock, f"the time of `{own.name}`"
+        series, what = self._timeline.series, f"the time of `{own.name}`"
         if isinstance(time, Value):
-            clock.check_number(what)
+            series.clock.check_number(what)
+            needed = series.files
         else:
-            self._timeline.around(time := clock.time(time, what, self._has_epoch))
+            time = series.clock.time(time, what, self._has_epoch)
+            needed = [series.locate(it)[0] for it in self._timeline.around(time)[0]]
+        if self._replacements.has_new({it.path for it in needed}):
+            self._kernel = copy(self._kernel)
         result = Use(own if out is None else out, True, None)
         own._job.launch(self._kernel, WHOLE_TASK, time, result, *self._held, reduce="sum")
         if out is None:

@@ -22,7 +22,6 @@ from stencil._driver.core import JobCore
 from stencil._io.axes import Axes
 from stencil._io.cf import Time
 from stencil._io.description import Options
-from stencil._io.disk import until_there_is_room
 from stencil._io.tiling import FOLD_SLACK, ONE_GRID, Tiling
 from stencil._io.twins import Twins
 from stencil._io.variables import Levels
@@ -260,8 +259,8 @@ class Job(JobCore):
         Args:
             cells: A row for each face, with its nodes in order around it. Shorter rows are padded
                 with masked items, NaN, a fill value, numbers below `start_index`, or repeats.
-            parts: How many there are, or the part of each face. `"auto"` lets Stencil choose, for
-                the job's cores and network, once the job has its workers.
+            parts: How many there are, or the part of each face. `"auto"` chooses a count from the
+                mesh's size alone, so that it is the same on every cluster.
             halo: How many rings of faces a part sees around its own, with their nodes and edges.
             start_index: The number of the first node; by default that attribute of `cells`, or 0.
             fill_value: A number that is padding, besides the `_FillValue` of `cells`.
@@ -401,6 +400,7 @@ class Job(JobCore):
         is_one = isinstance(reduce, str | Bins)
         reductions = (reduce,) if is_one else tuple(reduce or ())
         handles = self._launcher.launch(kernel, arguments, reductions, over)
+        self._launch_count += 1
         if self._heirs:
             take_inheritance(self)
         if reduce is None:
@@ -554,11 +554,13 @@ class Job(JobCore):
             raise
         naming.note_finished(self.name)
         self._leave(None)
+        if following := naming.name_to_repeat(self.name):
+            files.protect_next_job(following)
 
     def _flush_outputs(self) -> None:
         """A job that fails here has dropped nothing from any of them."""
         for output in self._outputs:
-            until_there_is_room(output.flush)
+            output.flush()
         if self._heirs:
             take_inheritance(self)
 
@@ -597,14 +599,14 @@ class Job(JobCore):
             self._trail.note_finish()
         self._launcher.close()
         self._loop_copies.clear()
-        lost = {}
+        salvage = lost_records.Salvage(self.name, self._outputs if error is not None else ())
         try:
-            with suppress(KeyboardInterrupt):
-                for output in self._outputs if error is not None else ():
-                    with suppress(Error):
-                        if record := output._salvage():
-                            lost[output] = record
+            salvage.from_workers()
             blamed = not (error is None or interrupted or files.is_refusal(self._native, error))
+            if self._cluster is not None and (blamed or interrupted):
+                folder = self._cluster.temporary_folder() or self._cluster_folder
+                complete = salvage.before_cancelling if interrupted else salvage.before_failing
+                complete(folder, self._native)
             has_ended = self._native.leave(
                 traceback.format_exception_only(error)[0].strip() if blamed else None
             )
@@ -613,10 +615,8 @@ class Job(JobCore):
             if interrupted and self._cluster is not None:
                 self._cancel(self._cluster)
             elif blamed and self._cluster is not None:
-                if lost and has_ended:
-                    folder = self._cluster.temporary_folder() or self._cluster_folder
-                    with suppress(KeyboardInterrupt):
-                        lost_records.rewrite(folder, self.name, lost)
+                if has_ended:
+                    salvage.after_failing(folder)
                 venue.export_if_temporary(self._cluster, self.name)
         finally:
             self._log_records.drain()

@@ -15,12 +15,15 @@ from stencil._capture.settings import is_secret
 from stencil._driver import venue
 from stencil._earlier import libraries as earlier
 from stencil._libraries import compiling, levels, linking
+from stencil._libraries.setup_calls import Identity
 from stencil._native import Setup
 from stencil._shipping.first_driver import FirstDriver
 from stencil.errors import BadInput
 
 _library_facts = functools.lru_cache(16)(_native.library_facts)
 _ZONE = "the time zone (`TZ`), for a library"
+_origins: dict[int, list[str]] = {}
+"""Where this process has loaded libraries from, by the hash of their code."""
 
 
 @dataclass(frozen=True)
@@ -31,9 +34,19 @@ class NativeKernel:
     code: bytes
     reads_environment: bool = False
     opens_files: bool = False
+    origin: str = ""
 
     def __repr__(self) -> str:
         return f"<native kernel {self.name}>"
+
+    @property
+    def _library(self) -> Identity:
+        # A saved state may hold a kernel that another driver loaded from another folder.
+        known = _origins.get(hash(self.code), [self.origin])
+        return Identity(self.code, self.origin if self.origin in known else known[0])
+
+    def _shipped(self, job: _native.Job) -> bytes:
+        return earlier.as_logged(job, self.name, self.code)
 
     def _declare(
         self, job: _native.Job, launch: _native.Launch, setups: Sequence[Setup], is_setup: bool
@@ -47,7 +60,7 @@ class NativeKernel:
             )
         FirstDriver(job).require(facts)
         launch.native(self._context(job), setups, is_setup)
-        job.declare(launch, self.name, earlier.as_logged(job, self.name, self.code))
+        job.declare(launch, self.name, self._shipped(job))
         seen = dict(os.environb) if self.reads_environment else None
         here = os.getcwd() if self.opens_files else None
         return lambda: (
@@ -85,6 +98,7 @@ class Library:
     """
 
     _is_any_loaded = False
+    _origin = ""
 
     def __init__(self, path: str | os.PathLike[str], *, search: Sequence[str] = ()) -> None:
         try:
@@ -93,12 +107,14 @@ class Library:
             raise BadInput(f"cannot read the library {path}: {error.strerror}") from None
         if not code.startswith(b"\x7fELF"):
             raise BadInput(f"{path} is not a shared library; stencil.build makes one from source")
-        self._pack({levels.BASELINE: Path(path).absolute()}, search)
+        self._pack({levels.BASELINE: Path(path).absolute()}, search, [Path(path)])
 
-    def _pack(self, builds: dict[str, Path], search: Sequence[str]) -> None:
+    def _pack(self, builds: dict[str, Path], search: Sequence[str], origins: list[Path]) -> None:
         Library._is_any_loaded = True
         files, compared = linking.to_ship(builds, search)
         self._code, *self._habits = _native.pack_library(files, compared, compares_machines())
+        self._origin = os.pathsep.join(map(os.path.realpath, origins))
+        _origins.setdefault(hash(self._code), []).append(self._origin)
 
     @staticmethod
     def _of(item: Library | NativeKernel) -> Library:
@@ -107,12 +123,15 @@ class Library:
             return item
         library = Library.__new__(Library)
         library._code, library._habits = item.code, [item.reads_environment, item.opens_files]
+        library._origin = item.origin
         return library
 
     def __getattr__(self, name: str) -> NativeKernel:
         if name.startswith("_"):
             raise AttributeError(name)
-        kernel = vars(self)[name] = NativeKernel(name, self._code, *self._habits)
+        reads_environment, opens_files = self._habits
+        kernel = NativeKernel(name, self._code, reads_environment, opens_files, self._origin)
+        vars(self)[name] = kernel
         return kernel
 
 
@@ -131,9 +150,10 @@ def build(*sources: str | os.PathLike[str], flags: Sequence[str] = ()) -> Librar
     """
     if not sources:
         raise BadInput("give stencil.build at least one source file")
+    paths = [Path(it).absolute() for it in sources]
     with tempfile.TemporaryDirectory(prefix="stencil-build-") as folder:
-        builds = levels.build([Path(it).absolute() for it in sources], flags, Path(folder))
+        builds = levels.build(paths, flags, Path(folder))
         library = Library.__new__(Library)
-        library._pack(builds, [flag[2:] for flag in flags if flag.startswith("-L")])
-        earlier.note_build(library._code, [Path(it).absolute() for it in sources], flags)
+        library._pack(builds, [flag[2:] for flag in flags if flag.startswith("-L")], paths)
+        earlier.note_build(library._code, paths, flags)
         return library

@@ -23,7 +23,6 @@ from stencil._mesh.connectivity import LOCATIONS, Connectivity, On
 from stencil._mesh.parts import Division, filled, given_parts, partition
 from stencil.errors import BadInput
 from stencil.fields import DERIVED, Field, TiledField, Use
-from stencil.library import Library
 from stencil.task import Array, unmasked
 from stencil.topologies import Grid
 
@@ -57,7 +56,7 @@ class Mesh(Described):
         costs = None if cost is None else self._costs(cost)
         faces, self._is_auto = self.counts["faces"], isinstance(parts, str) and parts == "auto"
         if self._is_auto:
-            parts = job._native.auto_parts(faces, numbers, Library._is_any_loaded)
+            parts = job._native.auto_parts(faces, numbers)
         if isinstance(parts, int | np.integer):
             owners = partition(connectivity, int(parts), costs)
             owners = filled(owners, int(parts)) if self._is_auto else owners

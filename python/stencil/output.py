@@ -27,12 +27,13 @@ from stencil._driver.core import JobCore
 from stencil._io import cf, leftovers, records, store
 from stencil._io.calendars import encode_time
 from stencil._io.description import Options, describe
+from stencil._io.disk import until_there_is_room
 from stencil._io.first_mean import FirstMean
 from stencil._io.manifest import UNNAMED, Export, Newcomer, Note
 from stencil._io.netcdf_files import Pattern
 from stencil._io.netcdf_store import NetcdfStore
 from stencil._io.publisher import Due, Publisher
-from stencil._io.stages import Stages
+from stencil._io.stages import Stages, ancestors
 from stencil._io.stages import parts as staged_parts
 from stencil._shipping import files
 from stencil.errors import BadInput, Error
@@ -134,7 +135,7 @@ class Output:
         self._is_sample_left_out = False
         """The last record from before a new store's export, and whether samples have followed."""
         is_assumed = self._is_mean and contents.has_dates and not (self._is_start_given or export)
-        self._first_mean = FirstMean(path) if is_assumed else None
+        self._first_mean = FirstMean(path, self._store.first_start) if is_assumed else None
         self._publisher.start()
 
     def sample(self, weight: Value | float = 1.0) -> None:
@@ -152,9 +153,9 @@ class Output:
         self._launch(records.sample_output, weight, *sums, *self._fields)
         self._has_sample = True
         if self._first_mean:
-            self._first_mean.sample(
-                math.nan if isinstance(weight, Value) else np.ravel(weight).item()
-            )
+            # The driver sees only one round of a loop, and none of its values.
+            is_hidden = isinstance(weight, Value) and self._job._native.is_in_loop()
+            self._first_mean.sample(math.nan if is_hidden else _as_now(weight))
         self._is_sample_left_out |= self._is_left_out and self._job._native.is_catching_up()
 
     def write(self, time: Value | cf.Time | None = None) -> None:
@@ -184,7 +185,7 @@ class Output:
             if self._may_lack_samples and not self._written:
                 return self._start_at(math.nan if isinstance(time, Value) else time)
             raise BadInput(f"a record of {self.path} would be the mean of nothing; call sample()")
-        self._check_first_mean(math.nan if isinstance(time, Value) else time)
+        self._check_first_mean(time)
         self._begin()
         if self._is_left_out:
             # To wait for a value would change the job's record.
@@ -198,13 +199,27 @@ class Output:
         with signals.held():
             self._stage(time, checksum)
 
-    def _check_first_mean(self, time: float) -> None:
+    def _check_first_mean(self, time: Value | float) -> None:
         if first := self._first_mean:
+            first.write(_as_now(time))
             # What an earlier driver has launched stands.
-            is_moot = self._job._native.is_next_recorded() if self._written else False
-            is_moot |= not self._written and self._store.first_start(time) is None
-            if is_moot or first.write(time):
+            if self._written and self._job._native.is_next_recorded():
                 self._first_mean = None
+            else:
+                self._judge_first_mean(has_waited=False)
+
+    def _judge_first_mean(self, has_waited: bool) -> None:
+        def read(value: Value) -> float | None:
+            # To wait for a value, or even to read one of the newest, would change the job's record.
+            native, handle = self._job._native, value._handle
+            with suppress(BadInput):  # A notebook's interrupt may have withdrawn it.
+                is_known = native.is_known(handle) if self._job._cluster else has_waited
+                if is_known and (has_waited or not native.would_stall(handle)):
+                    return float(native.read(handle)[0])
+            return None
+
+        if self._first_mean and self._first_mean.judge(read):
+            self._first_mean = None
 
     def _is_unrecorded(self) -> bool:
         """Whether this write is from before an export whose job made none like it. A new output
@@ -239,6 +254,9 @@ class Output:
 
     def flush(self) -> None:
         """Waits until every record is on disk and can be read."""
+        until_there_is_room(self._flush)
+
+    def _flush(self) -> None:
         self._settle()
         self._job._native.wait()
         # A script that repeats its export's record may read what that has flushed.
@@ -262,7 +280,7 @@ class Output:
             for other in self._job._outputs if self._store.is_replacing else ():
                 if other._is_resumed:
                     other._begin()
-            self._store.take_over()
+            until_there_is_room(self._store.take_over)
             self._publisher.is_owner, self._tenure = True, Uncompared(self._store.manifest.tenure)
             if self._first_start is not None:
                 self._start_at(self._first_start)
@@ -420,6 +438,7 @@ class Output:
     def _may_end(self) -> bool:
         if _is_repeating(self._job):
             return False
+        self._judge_first_mean(has_waited=True)
         self._begin()
         return True
 
@@ -452,6 +471,12 @@ def take_inheritance(job: JobCore) -> None:
             job._heirs.pop()._take_over()
 
 
+def _as_now(number: Any) -> Value | float:
+    """A float, or a value that no later assignment changes."""
+    held = number._peek() if isinstance(number, Variable) else number
+    return held if isinstance(held, Value) else float(np.ravel(held).item())
+
+
 def _is_repeating(job: JobCore) -> bool:
     """Whether the driver only does what an earlier one, or its export's, has done."""
     return job._native.is_open_block_recorded() or job._native.is_before_restart_point()
@@ -467,6 +492,9 @@ def _newcomer(job: JobCore, overwrite: bool) -> Newcomer:
         labels = native.exported_labels()
         notes = {id: Note(**json.loads(it)) for id, label, it in labels if label == _NOTE}
         export = Export(name, series, *exported[1:], job.committed <= exported[1], notes)
+        if overwrite:
+            with files.unobserved():
+                export = export._replace(ancestors=ancestors(Path(export.folder)))
     # If the exported job left out its set-up's writes, so must a script that repeats its record.
     was_skipped = export and any(it.skips_set_up for it in export.notes.values())
     is_skipped = bool(was_skipped) or native.is_before_restart_point()

@@ -9,11 +9,12 @@ from collections.abc import Iterator
 from types import FrameType, SimpleNamespace
 from typing import Any, NoReturn
 
-from stencil._driver import halting
+from stencil._driver import halting, naming
 from stencil._driver.core import JobCore
 from stencil._shipping import files
 from stencil._state.carried import Surroundings
 from stencil._state.effects import Effects
+from stencil._state.graphs import NamedGraphs
 from stencil._state.points import Codec, Unsaved
 from stencil._state.ties import Pathless
 from stencil.errors import BadInput, Refused
@@ -81,6 +82,7 @@ class _Loop:
 
     def __init__(self, job: JobCore, state: State, around: Surroundings) -> None:
         self._job, self._around, self._codec = job, around, Codec(job, state, around)
+        self._earlier_jobs = naming.count_jobs()
 
     def enter(self, count: int | None) -> int:
         """Makes the first point, or goes on from the newest. Returns the first step to run."""
@@ -92,11 +94,13 @@ class _Loop:
                 # This declares a topology on first use, which must not lie in skipped steps.
                 _ = grid._neighbours
         self.effects = Effects(native)
+        self._graphs = NamedGraphs(job, table := self._around.table(), self._around.inside())
         try:
-            point = self._codec.encode(0, self._around.table(), self._of_job())
+            point = self._codec.encode(0, table, self._of_job())
         except (Pathless, Unsaved) as error:
             point = self._codec.without_state(self._of_job())
             pathless = str(error) if isinstance(error, Pathless) else ""
+        del table
         is_rerun = native.is_catching_up()
         newest = native.resume_loop(*point)
         try:
@@ -161,16 +165,22 @@ class _Loop:
     def _of_job(self) -> dict[str, Any]:
         """What a point holds beside the state."""
         outputs = self._job._outputs
+        # A later job must have the same name whether or not these steps are skipped.
+        inner_jobs = naming.count_jobs() - self._earlier_jobs
         return self.effects.save() | {
+            **self._graphs.save(),
+            **({"inner_jobs": inner_jobs} if inner_jobs else {}),
             "outputs": {output._id: output._counts for output in outputs},
             "starts": [output._start for output in outputs if output._is_mean],
         }
 
     def _restore(self, saved: dict[str, Any]) -> int:
         job = self._job
+        self._graphs.check(saved)
         # What the launcher believes that the job holds dates from before the skipped steps.
         job._launcher = job._launcher.after_skipping()
         self.effects.restore(saved)
+        naming.count_jobs(saved.get("inner_jobs", 0))
         for output in job._outputs:
             output._restore(saved["outputs"], saved.get("starts", [output._start]))
         return int(saved["step"])

@@ -225,6 +225,7 @@ class Grid(Topology, GridCore):
         attrs, coords = {**attrs_of(initial), **(attrs or {})}, coords or {}
         self._check_thickness(name)
         with self._axes.undone_on_error():
+            self._axes.declared_dims[name] = {*coords}
             split, faces = self._positions(name, tuple(dims)), self._faces(name, staggered)
             has_levels = initial is not None and np.ndim(initial) > len(split)
             names = list(dims or (self._axes.dims if faces and not has_levels else ()))
@@ -234,12 +235,13 @@ class Grid(Topology, GridCore):
                 # The array is put in the order of `coords`. Their lengths are checked below.
                 self._axes.add_coords({dim: np.size(it) for dim, it in coords.items()}, coords)
                 alignment = self._axes.align(labels, own, f"the array for `{name}`", coords)
+                self._axes.note_own(name, labels, alignment)
                 initial, names = (
                     alignment.take(unmasked(initial, f"`{name}`")),
                     list(alignment.dims),
                 )
+            table = tables.check_order(self._axes, initial, tuple(dims), f"the table for `{name}`")
             if initial is not None and np.ndim(initial) > 0:
-                tables.check_order(self._axes, initial, tuple(dims), f"the table for `{name}`")
                 initial = unmasked(initial, f"`{name}`")
                 dtype = dtype or initial.dtype
                 extra = extra or [n for axis, n in enumerate(initial.shape) if axis not in split]
@@ -257,6 +259,7 @@ class Grid(Topology, GridCore):
             self._job._link_corners()
         if initial is not None:
             field.upload(initial)
+            self._axes.note_upload(name, table, self._job._launch_count)
         self._job._label_fields() if labels or coords else field._label()
         return field
 

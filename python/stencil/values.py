@@ -130,7 +130,7 @@ class Value(Described):
             plain = [each.item() if isinstance(each, np.generic) else each for each in inputs]
             # The workers have no narrow types, such as float32, in which NumPy would give these.
             are_wide = all(getattr(each, "dtype", float) in (float, int, bool) for each in inputs)
-            if are_wide and ufunc in (np.minimum, np.maximum, np.floor, np.ceil):
+            if are_wide and ufunc in _WITHOUT_WAITING_IF_WIDE:
                 return self._compute(ufunc.__name__, plain[0], plain[-1])
             if ufunc in _WITHOUT_WAITING:
                 return _WITHOUT_WAITING[ufunc](*plain)
@@ -263,6 +263,7 @@ class Value(Described):
     __ror__ = __or__
 
 
+_WITHOUT_WAITING_IF_WIDE = np.minimum, np.maximum, np.floor, np.ceil
 _WITHOUT_WAITING: dict[np.ufunc, Any] = {
     np.add: operator.add,
     np.subtract: operator.sub,
@@ -290,6 +291,13 @@ _WITHOUT_WAITING: dict[np.ufunc, Any] = {
     np.bitwise_or: operator.or_,
     np.invert: operator.invert,
 }
+
+
+def _widened(item: Any) -> Any:
+    """`item` as NumPy would promote it beside a vector, whose items have 64 bits."""
+    if isinstance(item, np.generic | np.ndarray) and item.dtype.kind in "iufc":
+        return item.astype(np.promote_types(item.dtype, np.int64))[()]
+    return item
 
 
 def _awaited(value: Any) -> Any:
@@ -417,11 +425,14 @@ class Vector(NDArrayOperatorsMixin, Described):
         shapes = {(len(each),) if isinstance(each, Vector) else np.shape(each) for each in inputs}
         is_by_item = method == "__call__" and ufunc.nout == 1 and not (options or ufunc.signature)
         has_mask = any(np.ma.is_masked(it) for it in inputs if isinstance(it, np.ndarray))
+        known = (each.fetch() if isinstance(each, Vector) else each for each in inputs)
         if has_mask or not is_by_item or shapes - {(), (len(self),)}:
-            known = (each.fetch() if isinstance(each, Vector) else each for each in inputs)
             return getattr(ufunc, method)(*known, **options)
+        if ufunc not in _WITHOUT_WAITING and ufunc not in _WITHOUT_WAITING_IF_WIDE:
+            # NumPy chooses the types for a lone Python number otherwise than for an array.
+            return Vector(ufunc(*known))
         rows = (it if isinstance(it, Vector) or np.ndim(it) else [it] * len(self) for it in inputs)
-        return Vector(map(ufunc, *rows))
+        return Vector(map(ufunc, *(map(_widened, row) for row in rows)))
 
     def fetch(self) -> Array:
         """Waits for the values, and returns them."""

@@ -1,11 +1,13 @@
 """A script that can be read in two ways is told so, where those give different results."""
 
+from contextlib import nullcontext
 from datetime import date
 from pathlib import Path
 
 import numpy as np
 import pytest
 import xarray as xr
+from support import Cluster
 
 import stencil
 
@@ -67,6 +69,37 @@ def test_a_first_mean_does_not_begin_before_its_run(tmp_path: Path) -> None:
     with pytest.raises(stencil.BadInput, match="began at about 31"):
         bounds(path, 31, None)
     assert bounds(path, 31, 31) == [[31, 59], [59, 90]]
+
+
+@pytest.mark.parametrize("is_reference", [True, False])
+@pytest.mark.parametrize("first_day", [0, 31])
+def test_nor_does_it_if_the_workers_choose_the_steps(
+    cluster: Cluster, tmp_path: Path, is_reference: bool, first_day: int
+) -> None:
+    attrs = {"time": {"units": "days since 2001-01-01"}}
+    refusal = pytest.raises(stencil.BadInput, match="began at about 31")
+    job = stencil.Job(tmp_path.name, cluster=cluster.folder, reference=is_reference)
+    with refusal if first_day else nullcontext(), job:
+        u, time = job.grid((1,), (1,)).field("u", [1.0]), job.variable(first_day)
+        output = job.output(tmp_path / "u.nc", u, mean=True, attrs=attrs)
+        for count in 7, 28:
+            for _ in range(count):
+                time += (step := u.sum() * 28 / count)
+                output.sample(step)
+                job.end_iteration()
+            output.write(time)
+
+
+def test_a_weight_that_is_no_step_says_nothing_of_the_start(tmp_path: Path) -> None:
+    attrs = {"time": {"units": "days since 2001-01-01"}}
+    with stencil.Job(reference=True) as job:
+        u, time = job.grid((1,), (1,)).field("u", [1.0]), job.variable(0.0)
+        output = job.output(tmp_path / "u.nc", u, mean=True, attrs=attrs)
+        for step in 1, 0.3:
+            for _ in range(3):
+                time += u.sum() * step
+                output.sample(4 * u.sum())
+            output.write(time)
 
 
 def test_a_first_mean_may_have_one_sample_fewer(tmp_path: Path) -> None:

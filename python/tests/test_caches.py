@@ -14,6 +14,12 @@ import stencil
 from stencil.state import _Pacer
 
 
+@pytest.fixture
+def capfd(capfd: pytest.CaptureFixture[str]) -> pytest.CaptureFixture[str]:
+    """It leads to all of the tests, which a resumable loop would search in each step."""
+    return stencil.scratch(capfd)
+
+
 def assert_resets(job, kernels, reset):
     """Each kernel remembers the first value that it reads from its tile."""
     u, values = job.grid((4,), (2,)).field("u"), []

@@ -152,6 +152,17 @@ def test_submit_writes_output_where_it_was_submitted(script, cluster, tmp_path):
     wait_for(lambda: "all done" in cluster.run("logs", "sent")[0])
 
 
+@pytest.mark.parametrize("is_relative", [False, True])
+def test_or_where_the_script_has_gone(script, cluster, tmp_path, is_relative):
+    case, start = tmp_path / "case", tmp_path / "start"
+    start.mkdir()
+    go = "import os; os.makedirs(sys.argv[1], exist_ok=True); os.chdir(sys.argv[1])"
+    driver = script(go, "job.output('out.zarr', u).write()")
+    line = "--name", f"gone-{is_relative}", "--wait", "--", "../case" if is_relative else case
+    cluster.run("submit", driver, *line, cwd=start)
+    assert [*tmp_path.rglob("out.zarr")] == [case / "out.zarr"]
+
+
 def test_submit_keeps_a_script_beside_its_modules(script, cluster, tmp_path):
     model = tmp_path / "here/model"
     model.mkdir(parents=True)

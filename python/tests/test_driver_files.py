@@ -190,7 +190,12 @@ def test_a_kernel_may_restore_an_input_for_a_later_driver(drive, tmp_path):
     assert drive("run", script)[0] == "1.0"
 
 
-def test_an_input_that_a_rerun_has_reset_unobserved_is_named(drive):
+def forget_unended_jobs(monkeypatch, tmp_path):
+    """A plain script then learns only from its job that it is being run again."""
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "another cache"))
+
+
+def test_an_input_that_a_rerun_has_reset_unobserved_is_named(drive, monkeypatch, tmp_path):
     script = """
     os.system("mkdir -p in; echo 1 >in/rate")
     u = begin()
@@ -203,6 +208,7 @@ def test_an_input_that_a_rerun_has_reset_unobserved_is_named(drive):
             die()
     """
     drive("python", script, "die", code=9)
+    forget_unended_jobs(monkeypatch, tmp_path)
     assert "in/rate`" in drive("python", script, code=1)[1]
 
 
@@ -237,7 +243,7 @@ def test_one_that_has_done_so_under_plain_python_is_refused(drive, tmp_path):
     assert drive("python", LOGS, "mended")[0] == "0 1 2 3 4 5 warm"
 
 
-def test_so_is_one_whose_compiled_code_has_replaced_a_file_of_tasks(drive, tmp_path):
+def test_so_is_one_whose_compiled_code_has_replaced_a_file_of_tasks(drive, monkeypatch, tmp_path):
     script = """
     import netCDF4
 
@@ -257,6 +263,9 @@ def test_so_is_one_whose_compiled_code_has_replaced_a_file_of_tasks(drive, tmp_p
     """
     drive("python", script, "die", code=9)
     kept = (tmp_path / "sum.nc").read_bytes()
+    assert "may not remove or overwrite" in drive("python", script, code=1)[1]
+    assert (tmp_path / "sum.nc").read_bytes() == kept
+    forget_unended_jobs(monkeypatch, tmp_path)
     assert "sum.nc`, which holds results" in drive("python", script, code=1)[1]
     (tmp_path / "sum.nc").write_bytes(kept)
     assert drive("python", script, "mended")[0] == "4"

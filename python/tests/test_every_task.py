@@ -1,5 +1,6 @@
 """A breach of the contract in one late task fails the job: no check of these is a sample."""
 
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -148,3 +149,46 @@ def test_state_that_matters_in_one_step(serial: Venue, tmp_path: Path, leave: st
 )
 def test_scratch_and_constants_pass(serial: Venue, tmp_path: Path, leave: str) -> None:
     assert run_with_state(serial, tmp_path, leave) == LATE + 3
+
+
+KEEPS_AN_INPUT = f"""
+#include "stencil.h"
+static double *kept;
+int look(stencil_task *task) {{
+  kept = stencil_read(task, 0, STENCIL_F64, 1).data;
+  return STENCIL_OK;
+}}
+int step(stencil_task *task) {{
+  if (task->iteration == {LATE}) *kept += 1000;
+  return STENCIL_OK;
+}}
+"""
+
+
+@pytest.mark.parametrize("reads_it", [True, False])
+@pytest.mark.parametrize("flags", [[], INSTALLED], ids=["alone", "installed"])
+def test_a_write_through_a_kept_pointer_to_an_input(
+    one_core: Path, tmp_path: Path, flags: list[str], reads_it: bool
+) -> None:
+    (tmp_path / "k.c").write_text(KEEPS_AN_INPUT)
+    kernels = stencil.build(tmp_path / "k.c", flags=flags)
+    with pytest.raises(stencil.JobFailed, match="`step`"), stencil.Job(cluster=one_core) as job:
+        grid = job.grid((2048,), tiles=(1,))
+        u, v = grid.field("u"), grid.field("v")
+        for _ in job.steps(LATE + 3):
+            job.launch(kernels.look, u)
+            job.launch(kernels.step, u if reads_it else v)
+
+
+def test_an_installed_library_s_read_into_an_input(one_core: Path, tmp_path: Path) -> None:
+    load = """#include <fcntl.h>
+#include <unistd.h>
+void load(void *u) { int file = open("/dev/zero", 0); read(file, u, 8); close(file), close(-1); }"""
+    (tmp_path / "blas.c").write_text(load)
+    subprocess.run(["cc", "-shared", "-fPIC", "blas.c", "-olibzblas.so"], cwd=tmp_path, check=True)
+    source = INPUTS.replace(f"!= {LATE}", "!= 0").replace("BREACH", "void load(void *); load(u)")
+    (tmp_path / "k.c").write_text(source)
+    flags = f"-L{tmp_path}", f"-Wl,-rpath,{tmp_path}", "-lzblas"
+    look = stencil.build(tmp_path / "k.c", flags=flags).look
+    with pytest.raises(stencil.JobFailed, match="read-only"), stencil.Job(cluster=one_core) as job:
+        job.launch(look, job.grid((2048,), tiles=(1,)).field("u", 1.0))

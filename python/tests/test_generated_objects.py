@@ -3,11 +3,13 @@
 `GENERATED_FIRST` and `GENERATED_COUNT` choose the seeds.
 """
 
+import gc
 import os
 import random
 import subprocess
 import sys
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -39,6 +41,14 @@ COLLECTIONS = (
     *("Table.fromkeys({})", "collections.Counter({})", "collections.OrderedDict.fromkeys({})"),
     "collections.defaultdict(int, dict.fromkeys({}))",
 )
+
+
+@pytest.fixture(autouse=True)
+def no_objects_from_other_tests() -> Iterator[None]:
+    """Restart points search the collector's objects, and these tests make hundreds of points."""
+    gc.freeze()
+    yield
+    gc.unfreeze()
 
 
 def keyed_state(seed: int, is_mended: bool) -> str:

@@ -39,6 +39,26 @@ def test_records_of_output_do_not_make_a_worker_grow(one_worker, tmp_path, tiles
         assert resident_mib(one_worker) < allowed_mib(8 * 1600**2, record=8 * 1600**2)
 
 
+def test_wide_halos_and_a_save_together_keep_the_bound(tmp_path):
+    def bump(u):
+        u[3:-3, 3:-3] = u[:-6, 3:-3] + 1
+
+    with (
+        Cluster(tmp_path / "cluster", machines=3, cores=2) as cluster,
+        stencil.Job("sea", cluster=cluster.folder, workers=1, checkpoint_every=2) as job,
+    ):
+        grid = job.grid((192, 192), (8, 8), halo=3, periodic=True, star=True)
+        fields = [grid.field(f"f{number}", extra=(75,)) for number in range(10)]
+        while len(cluster.events("sea", "checkpoint_saved")) < 6:
+            for _ in job.steps(5):
+                for field in fields:
+                    job.launch(bump, write(halo(field)))
+            job.wait()
+        peak = max(memory_mib(pid, "VmHWM") for pid in cluster.pids("worker"))
+        assert peak < allowed_mib(64 * 30**2 * 75 * 10 * 8)
+        assert float(fields[0].sum()) == 192**2 * 75 * job.iteration
+
+
 def test_a_list_that_passes_from_partition_to_partition_leaves_no_memory_behind(one_worker):
     def pass_on(task, cloud, outbox):
         is_first = task.iteration == task.partition == 0

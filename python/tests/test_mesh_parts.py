@@ -1,10 +1,11 @@
-"""A kernel that depends on a mesh's automatic parts is refused."""
+"""A kernel that depends on a mesh's automatic parts is refused, or has one answer everywhere."""
 
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
+from support import Cluster
 
 import stencil
 from stencil import halo, write
@@ -50,3 +51,19 @@ def test_neighbours_need_a_halo(venue: dict[str, Any], tmp_path: Path) -> None:
         near = mesh.table("nodes", "nodes")
         for step in job.steps(2):
             job.launch(look, write(out), t if step else halo(t), near)
+
+
+def sweep(t: np.ndarray) -> None:
+    t[:] = t.cumsum()
+
+
+def test_any_other_kernel_gives_the_reference_s_bits(cluster: Cluster) -> None:
+    def swept(**options: Any) -> list[float]:
+        with stencil.Job(**options) as job:
+            t = job.mesh(CELLS).field("t", 1.0, on="nodes")
+            job.launch(sweep, write(t))
+            return t.fetch().tolist()
+
+    expected = swept(reference=True)
+    for workers in 1, 3:
+        assert swept(cluster=cluster.folder, workers=workers) == expected

@@ -145,6 +145,38 @@ def test_a_receive_follows_a_section_through_wrappers(tmp_path, start, options):
     assert reference(tmp_path)[0].split() == ["T"] * 8
 
 
+COMPONENT = """use mpi
+type pair
+  integer :: left = 0, right = 0
+end type
+type(pair), allocatable :: pairs(:)
+integer, allocatable :: unused(:)
+integer :: r, e
+allocate(pairs(2), unused(2))
+call MPI_Init(e)
+call MPI_Irecv(unused, 2, MPI_INTEGER, 0, 1, MPI_COMM_SELF, r, e)
+deallocate(unused)
+pairs%left = 7
+call MPI_Isend(pairs%left, 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, r, e)
+call MPI_Recv(pairs%right, 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE, e)
+call MPI_Wait(r, MPI_STATUS_IGNORE, e)
+print *, sum(pairs%right)
+flush(6)
+call MPI_Irecv(pairs%right, 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, r, e)
+call MPI_Send([8, 8], 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, e)
+call MPI_Wait(r, MPI_STATUS_IGNORE, e)
+call MPI_Finalize(e)
+end
+"""
+
+
+@pytest.mark.parametrize("level", ["-O0", "-O2"])
+def test_a_receive_into_a_freed_copy_fails_the_job(tmp_path: Path, level: str) -> None:
+    build(tmp_path, COMPONENT, "model.f90", level)
+    printed, errors = reference(tmp_path, ranks=1, code=1)
+    assert "14" in printed + errors and "Use a plain array" in errors
+
+
 ASKS = """
 void add(void *left, void *right, int *count, MPI_Datatype *type) {
     MPI_Type_size(*type, &step), *(int *)right += *(int *)left + step;

@@ -1,6 +1,5 @@
 """What outputs and captured data still get wrong. `docs/known-issues.md` describes each."""
 
-import errno
 import os
 from contextlib import suppress
 from pathlib import Path
@@ -10,7 +9,6 @@ import numpy as np
 import pytest
 import xarray as xr
 from test_last_records import pair
-from test_output_owners import fail_once
 
 import stencil
 from stencil._shipping import contents
@@ -54,10 +52,3 @@ def test_a_reset_of_scratch_reaches_the_workers() -> None:
         solver.lu = None
         found = float(job.launch(solve, 2.0, reduce="max"))
     assert found == 2
-
-
-@pytest.mark.xfail(strict=True, raises=stencil.BadInput, reason="a known issue")
-def test_a_new_output_waits_for_room(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    with stencil.Job(reference=True) as job:
-        fail_once(monkeypatch, "replace", "out/zarr.json", errno.ENOSPC)
-        job.output(tmp_path / "out", pair(job))

@@ -1,49 +1,32 @@
 """What drivers still get wrong. `docs/known-issues.md` describes each."""
 
-import os
-import subprocess
-import sys
 from pathlib import Path
 
+import numpy as np
 import pytest
-from support import PATIENCE_S, Cluster, wait_for
+from support import Cluster
 from test_cleared_results import SCRIPT as CLEARS
-from test_cleared_results import python
-from test_driver_files import drive  # noqa: F401
+from test_cleared_results import python, survives_replaced_driver
+from test_driver_files import HEAD, drive  # noqa: F401
 from test_skipped_effects import Drive
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
 
-def test_a_plain_rerun_with_other_arguments_cannot_remove_a_result(
+def test_a_plain_rerun_of_an_edited_copy_cannot_remove_a_result(
     cluster: Cluster, tmp_path: Path
 ) -> None:
-    (tmp_path / "model.py").write_text(CLEARS % "os.system('rm -rf out')")
-    for word in "first", "again":
-        python(cluster, tmp_path, "model.py", word)
+    for name in "model.py", "copy.py":
+        (tmp_path / name).write_text(CLEARS % f"os.system('rm -rf out')  # {name}")
+        python(cluster, tmp_path, name)
     assert (tmp_path / "out/0.npy").exists()
 
 
-def test_nor_can_the_compiled_code_of_a_replaced_plain_driver(
+def test_nor_can_a_running_program_of_a_replaced_plain_driver(
     cluster: Cluster, tmp_path: Path
 ) -> None:
-    script = f"""
-import ctypes, sys, stencil
-with stencil.Job("{tmp_path.name}", workers=1):
-    open("result", "w").close()
-    if "old" in sys.argv:
-        sys.stdin.read()
-        ctypes.CDLL(None).unlink(b"result")
-"""
-    (tmp_path / "model.py").write_text(script)
-    line, variables = [sys.executable, "model.py", "old"], {"STENCIL_CLUSTER": str(cluster.folder)}
-    with subprocess.Popen(
-        line, cwd=tmp_path, env=os.environ | variables, stdin=subprocess.PIPE
-    ) as old:
-        wait_for((tmp_path / "result").exists)
-        python(cluster, tmp_path, "model.py").check_returncode()
-        old.communicate(timeout=PATIENCE_S)
-    assert (tmp_path / "result").exists()
+    program = "sh = subprocess.Popen('sh', stdin=subprocess.PIPE)", "sh.communicate(b'rm result')"
+    assert survives_replaced_driver(cluster, tmp_path, *program)
 
 
 LOOP = """
@@ -65,3 +48,25 @@ def test_a_list_in_the_order_of_a_set_is_not_mixed(drive: Drive) -> None:  # noq
     script = LOOP % "names = lambda: {*([0, 8] if 'die' in sys.argv else [8, 0])}"
     drive("run", script, "die", code=9)
     assert drive("run", script)[0] == "[0, 48]"
+
+
+COUNTS = """
+ctypes.CDLL(None).unlink(b"absent")
+begin()
+for step in job.steps(4, stencil.State()):
+    job.launch(lambda: np.save("count", np.load("count.npy") + 1))
+    if step == 1:
+        die()
+"""
+
+
+def test_a_changed_file_is_noticed_with_an_unobserved_driver(
+    own_cluster: Cluster, tmp_path: Path
+) -> None:
+    (tmp_path / "model.py").write_text(HEAD.replace('os.environ["NAME"]', "'sea'") + COUNTS)
+    np.save(tmp_path / "count", 0)
+    python(own_cluster, tmp_path, "model.py", "die")
+    own_cluster.run("down")
+    np.save(tmp_path / "count", 1000)
+    own_cluster.run("up", *own_cluster.size)
+    own_cluster.run("run", "model.py", "--name", "sea", cwd=tmp_path, code=1)

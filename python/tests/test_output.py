@@ -258,7 +258,14 @@ def test_means_outlive_a_worker_a_leader_a_driver_and_their_cluster(own_cluster,
 
     def await_records():
         before = shown()
-        wait_for(lambda: shown() > before + 1)
+        try:
+            wait_for(lambda: shown() > before + 1 or driver.poll() is not None)
+            assert shown() > before + 1, "the driver has ended"
+        except AssertionError as error:
+            driver.kill()
+            error.add_note(f"{before} records; the driver: {driver.communicate()}")
+            error.add_note(f"its code: {driver.returncode}; the cluster: {own_cluster.status()}")
+            raise
 
     (tmp_path / "model.py").write_text(MODEL)
     (tmp_path / ".stencil-slow").touch()

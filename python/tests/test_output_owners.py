@@ -6,6 +6,7 @@ import os
 import shutil
 import subprocess
 import sys
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -29,6 +30,20 @@ def values(path, name="u"):
 
 def contents(folder):
     return {it: it.read_bytes() for it in folder.rglob("*") if it.is_file()}
+
+
+def copy_at_rest(folder: Path, to: Path) -> None:
+    """Copies one state of a folder, in which workers may still write after their driver's death."""
+
+    def is_copied() -> bool:
+        shutil.rmtree(to, ignore_errors=True)
+        with suppress(FileNotFoundError, shutil.Error):
+            before = contents(folder)
+            shutil.copytree(folder, to)
+            return bool(contents(folder) == before)
+        return False
+
+    wait_for(is_copied)
 
 
 def check(folder, steps, u="u", v="v", mean="mean"):
@@ -83,13 +98,14 @@ def exported(cluster, tmp_path_factory):
     driver = held(cluster, folder, "declared", *OUTPUTS, hold=8)
     export(cluster, folder / "early")
     kill(driver)
-    shutil.copytree(folder / "u", folder / "old")
+    copy_at_rest(folder / "u", folder / "old")
     hold = cluster.job("owners")["iteration"] + 30
     driver = held(cluster, folder, "declared", *OUTPUTS, hold=hold)
     late = export(cluster, folder / "late")
     kill(driver)
     cluster.run("cancel", "owners")
-    return folder, late + 15
+    copy_at_rest(folder, copy := tmp_path_factory.mktemp("copy"))
+    return copy, late + 15
 
 
 @pytest.fixture
@@ -219,7 +235,7 @@ def test_an_output_that_the_exported_job_had_dropped_is_not_begun_again(cluster,
     cluster.run("cancel", "owners")
     before = contents(tmp_path / "v")
     driver = drive(cluster, tmp_path, steps, "declared", "u=u", "v=v", export="later")
-    assert "overwrite=True" in finish(driver, code=2)[1]
+    assert "name a new folder, or move that one away" in finish(driver, code=2)[1]
     assert contents(tmp_path / "v") == before
 
 
@@ -433,8 +449,8 @@ def test_a_second_flush_shows_what_the_first_could_not(tmp_path, monkeypatch):
     with stencil.Job(reference=True) as job:
         output = job.output(tmp_path / "out", field(job, 1.0))
         output.write()
-        fail_once(monkeypatch, "replace", "out/zarr.json", errno.ENOSPC)
-        with pytest.raises(stencil.BadInput, match="No space"):
+        fail_once(monkeypatch, "replace", "out/zarr.json", errno.EIO)
+        with pytest.raises(stencil.BadInput, match="Input/output error"):
             output.flush()
         output.flush()
         assert values(tmp_path / "out") == [1]

@@ -6,6 +6,8 @@ import pytest
 from support import Cluster
 from test_resumed_topologies import Model
 
+import stencil
+
 BEYOND_ITS_POINT = "    _Pacer.is_due = lambda _, step: step in (0, 2)\n"
 WIRED_LATER = """
     def sources(task, seen):
@@ -19,7 +21,7 @@ WIRED_LATER = """
     graphs.append(rivers := job.graph(4, wiring * ("moved" in how)))
     if "bare" not in how:
         rivers.messages("water")
-    if "moved" in how:
+    if {"moved", "after"} & {*how}:
         graphs.append(job.graph(4))
         graphs[-1].messages("cars")
     for step in job.steps(8, stencil.State()):
@@ -53,3 +55,21 @@ def test_so_is_one_whose_like_was_dropped(cluster: Cluster, tmp_path: Path, pace
     model = Model(cluster, tmp_path, pace + WIRED_LATER, "first+bare+before")
     assert "which of the script's graphs" in model.resume("bare", code=2)[1]
     model.check("bare+before")
+
+
+def test_a_new_one_is_refused_a_named_ones_edges(cluster: Cluster, tmp_path: Path) -> None:
+    model = Model(cluster, tmp_path, WIRED_LATER, "first+bare")
+    line = "model.py", "--name", tmp_path.name, "--resume-from", "out", "--", "before"
+    assert (
+        "edges that `rivers` had"
+        in cluster.run("run", *line, cwd=tmp_path, code=stencil.Refused.exit_code)[1]
+    )
+    cluster.run("cancel", tmp_path.name)
+    model.check("after")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="New empty graph")
+def test_one_that_is_renamed_keeps_its_edges(cluster: Cluster, tmp_path: Path) -> None:
+    model = Model(cluster, tmp_path, WIRED_LATER, "first+bare")
+    (script := tmp_path / "model.py").write_text(script.read_text().replace("rivers", "streams"))
+    model.check("before")

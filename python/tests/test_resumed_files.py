@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import numpy as np
 import pytest
 from support import Cluster
 from test_driver_files import drive  # noqa: F401
@@ -78,3 +79,33 @@ def test_a_submitted_resume_keeps_the_large_results_that_its_set_up_clears(
     options = "--name", tmp_path.name, "--resume-from", "export", "--wait"
     cluster.run("submit", "model.py", *options, cwd=tmp_path)
     assert sorted(it.stem for it in tmp_path.glob("out/*")) == [*"012345"]
+
+
+TALLY = """
+u = begin()
+for step in job.steps(6, stencil.State()):
+    job.wait()
+    if f"die{step}" in sys.argv:
+        os._exit(9)
+    if step == 3:
+        np.save("sum", np.load("sum.npy") + 1)
+    job.launch(lambda u: None, write(u))
+print(np.load("sum.npy"))
+"""
+
+
+def test_a_second_export_remembers_what_the_first_job_went_on_to_replace(
+    drive: Drive,  # noqa: F811
+    cluster: Cluster,
+    tmp_path: Path,
+) -> None:
+    np.save(tmp_path / "sum", 0)
+    for exported_at, cancelled_at in ("die1", "die5"), ("die2", "die3"):
+        drive("run", TALLY, exported_at, code=9)
+        cluster.run("export", tmp_path.name, tmp_path / "export")
+        drive("run", TALLY, cancelled_at, code=9)
+        cluster.run("cancel", tmp_path.name)
+        cluster.run("resume", tmp_path / "export")
+    assert "which the exported script had read" in drive("run", TALLY, code=3)[1]
+    np.save(tmp_path / "sum", 0)
+    assert drive("run", TALLY)[0] == "1"

@@ -1,6 +1,7 @@
 """A resume keeps every committed record, and what the stored numbers mean."""
 
 import json
+import os
 import shutil
 import sysconfig
 from collections.abc import Iterator
@@ -107,14 +108,49 @@ def test_complete_files_may_be_moved_or_compressed_before_a_resume(runs: Runs) -
     runs([MONTHLY], steps=140)
     january = runs.load("m_2000-01.nc")
     january.to_netcdf(runs.folder / "m_2000-01.nc", encoding={"temp": {"zlib": True}})
-    (runs.folder / "m_2000-02.nc").rename(runs.folder / "archived.nc")
+    shutil.copy(runs.folder / "m_2000-02.nc", runs.folder / "archived.nc")
     before = {it: it.read_bytes() for it in runs.folder.glob("*.nc")}
+    # Nothing tells a file that was moved from one that was deleted, so it comes back as it was.
+    (runs.folder / "m_2000-02.nc").unlink()
     runs([MONTHLY], steps=140)
     assert {it: it.read_bytes() for it in runs.folder.glob("*.nc")} == before
     # Earlier releases kept no digests, and then nothing shows whether the records are the same.
     (runs.folder / f"{MONTHLY}.stencil/digests-0").unlink()
     assert "m_2000-01.nc is missing or has been changed" in runs([MONTHLY], 2, steps=140)
     assert {it: it.read_bytes() for it in runs.folder.glob("*.nc")} == before
+
+
+@pytest.mark.parametrize("steps", [140, 100])
+def test_files_that_are_gone_or_cut_short_are_written_again(runs: Runs, steps: int) -> None:
+    runs.export([MONTHLY], 15)
+    runs([MONTHLY], steps=140)
+    for month in 1, 2:
+        cut_short(runs.folder / f"m_2000-0{month}.nc")
+    for month in 4, 5:
+        (runs.folder / f"m_2000-0{month}.nc").unlink()
+    runs([MONTHLY], steps=steps)
+    for first in range(0, steps + 1, 30):
+        days = range(first or 10, min(first + 30, steps + 1), 10)
+        runs.check(f"m_2000-0{first // 30 + 1}.nc", days)
+
+
+def test_one_that_lacks_records_from_before_the_export_is_refused(runs: Runs) -> None:
+    runs.export([MONTHLY], 75, steps=100)
+    cut_short(runs.folder / "m_2000-02.nc")
+    assert "02.nc no longer has the exported job's record 4" in runs([MONTHLY], 2, steps=100)
+
+
+def cut_short(path: Path) -> None:
+    os.truncate(path, path.stat().st_size - 1)
+
+
+@pytest.mark.parametrize("between", [[], ["mean.nc"]])
+def test_a_dropped_output_is_not_overwritten_later(runs: Runs, between: list[str]) -> None:
+    overwrite = {"overwrite": True}
+    runs.export(BOTH, 25, output=overwrite)
+    runs.export(between, 45, output=overwrite)
+    assert "this run's records from before the export" in runs(BOTH, 2, output=overwrite)
+    runs.check("a.zarr", range(10, 21, 10))
 
 
 def test_a_resume_does_not_overwrite_the_run_that_has_replaced_its_output(runs: Runs) -> None:

@@ -1,9 +1,11 @@
 """A rollback undoes all that tasks have done to files and nothing else, or else the job stops."""
 
 import functools
+import mmap
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -46,20 +48,40 @@ end function
 """,
     "k.c": """
 #include <stdio.h>
+#include <sys/mman.h>
 #include <unistd.h>
 #include <stencil.h>
-static int write_late(int reopens) {
+static char *mapping;
+static FILE *pause_with(const char *mode) {
   while (!access(".stencil-pids", F_OK)) sleep(1);
-  FILE *file = fopen("result", "w");
+  FILE *file = fopen("result", mode);
+  fputs("early", file);
+  fflush(file);
+  mapping = mmap(NULL, 4, PROT_WRITE, MAP_SHARED, mode[1] ? fileno(file) : -1, 0);
   FILE *pids = fopen(".stencil-pids", "w");
   fprintf(pids, "%d %d", getpid(), getppid());
   fclose(pids);
   while (access(".stencil-go", F_OK)) usleep(1000);
-  fputs("late", file = reopens ? freopen("result", "w", file) : file);
-  return fclose(file) || fclose(fopen(".stencil-tried", "w"));
+  return file;
 }
-int is_late(stencil_task *task) { return write_late(1); }
-int is_late_with_open_file(stencil_task *task) { return write_late(0); }
+static int end(FILE *file) { return fclose(file) || fclose(fopen(".stencil-tried", "w")); }
+static int put_late(FILE *file) { return fputs("late", file), end(file); }
+int is_late(stencil_task *task) { return put_late(freopen("result", "w", pause_with("w"))); }
+int is_late_with_open_file(stencil_task *task) { return put_late(pause_with("w")); }
+int is_late_with_open_log(stencil_task *task) { return put_late(pause_with("a")); }
+int is_late_with_descriptor(stencil_task *task) {
+  FILE *file = pause_with("w");
+  return pwrite(fileno(file), "late", 4, 0) != 4 || end(file);
+}
+int is_late_with_much(stencil_task *task) {
+  static const char much[1 << 16];
+  FILE *file = pause_with("w");
+  return fwrite(much, 1, sizeof much, file), end(file);
+}
+int is_late_with_mapping(stencil_task *task) {
+  FILE *file = pause_with("w+");
+  return *mapping = '!', end(file);
+}
 static int add(FILE **file, int mode, stencil_task *task) {
   if (!*file) setvbuf(*file = fopen("log", "a"), NULL, mode, 4096);
   fprintf(*file, "%ld\\n", (long)task->iteration);
@@ -261,9 +283,11 @@ def test_no_rollback_empties_a_folder_that_the_script_has_listed(lab: Lab) -> No
     "kernel",
     [
         "is_late",
-        pytest.param(
-            "is_late_with_open_file", marks=known_issue("Late write after a cancelled job")
-        ),
+        "is_late_with_open_file",
+        "is_late_with_open_log",
+        "is_late_with_descriptor",
+        "is_late_with_much",
+        pytest.param("is_late_with_mapping", marks=known_issue("Late write after a cancelled job")),
     ],
 )
 def test_a_paused_task_of_a_cancelled_job_makes_no_further_change(
@@ -370,17 +394,109 @@ def test_a_hidden_folder_of_the_home_folder_is_put_back(monkeypatch: pytest.Monk
         assert cluster.run("run", "model.py", "--", path, -1)[0] == "21.0\n"
 
 
-@known_issue("Files in caches and packages")
-def test_so_is_a_file_among_packages(lab: Lab) -> None:
+@pytest.mark.parametrize(
+    "folder",
+    [
+        "site-packages",
+        "lib/python3.99/site-packages/model",
+        pytest.param("__pycache__", marks=known_issue("Files in caches and packages")),
+    ],
+)
+def test_so_is_a_file_among_packages(lab: Lab, folder: str) -> None:
     def add() -> None:
-        with open("site-packages/log", "a") as log:
+        if not os.path.exists(out):
+            os.mkdir(out)
+        with open(f"{out}/log", "a") as log:
             log.write("line")
 
-    os.mkdir("site-packages")
+    os.makedirs(folder)
+    out = os.path.abspath(f"{folder}/out")
     with lab.open() as job:
         job.launch(add)
         lab.roll_back()
-    assert Path("site-packages/log").read_text() == "line"
+    assert Path(out, "log").read_text() == "line"
+
+
+def test_a_log_is_cut_if_its_task_was_stopped_in_a_second_opening(lab: Lab) -> None:
+    def add() -> None:
+        with open("log", "a") as log:
+            log.write("line ")
+        with open("log", "a") as log:
+            print("begin ", end="", file=log, flush=True)
+            if not os.path.exists(".stencil-stopped"):
+                Path(".stencil-stopped").touch()
+                for pid in workers - {os.getppid()}:
+                    os.kill(pid, signal.SIGKILL)
+                time.sleep(240)
+            log.write("end")
+
+    with lab.open() as job:
+        lab.u.fetch()
+        workers = {*lab._cluster.pids("worker")}
+        job.launch(add)
+    assert Path("log").read_text() == "line begin end"
+
+
+def test_a_folder_that_tasks_list_may_grow_before_a_rollback(lab: Lab) -> None:
+    def count_names(u: Any) -> None:
+        u += len(os.listdir("out"))
+
+    with lab.open() as job:
+        job.launch(lambda: os.mkdir("out"))
+        job.launch(count_names, write(lab.u))
+        job.launch(lambda: Path("out/first").touch())
+        job.wait()
+        job.launch(count_names, write(lab.u))
+        lab.roll_back()
+        assert lab.u.fetch().tolist() == [1]
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_a_link_that_leads_nowhere_is_put_back(lab: Lab, is_renamed: bool) -> None:
+    def rotate(u: Any) -> None:
+        u += len(os.readlink("latest"))
+        os.rename("latest", "previous") if is_renamed else os.remove("latest")
+
+    os.symlink("gone", "latest")
+    with lab.open() as job:
+        job.launch(rotate, write(lab.u))
+        lab.roll_back()
+        assert lab.u.fetch().tolist() == [4]
+    assert (os.path.islink("latest"), os.path.islink("previous")) == (False, is_renamed)
+
+
+def test_so_is_a_file_in_memory_that_a_task_has_mapped(lab: Lab) -> None:
+    def add() -> None:
+        with open(path, "r+b") as file, mmap.mmap(file.fileno(), 1) as mapping:
+            mapping[0] += 1
+
+    def look() -> None:
+        time.sleep(0.05)
+        Path(path).read_bytes()
+
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        Path(path := f"{folder}/count").write_bytes(b"\0")
+        with lab.open() as job:
+            # A hash is remembered once its file has been seen twice, a tick of the clock apart.
+            job.launch(look)
+            job.launch(look)
+            job.launch(add)
+            lab.roll_back()
+        assert Path(path).read_bytes() == b"\1"
+
+
+@known_issue("Log that is held open")
+def test_a_log_keeps_the_lines_of_a_program_on_another_machine(lab: Lab) -> None:
+    with lab.open() as job:
+        job.launch(append, TASK)
+        # No process here shows a descriptor that is on its way through a socket.
+        near, far = socket.socketpair()
+        with unobserved(), open("log", "a") as log:
+            socket.send_fds(near, [b"."], [log.fileno()])
+        lab.roll_back()
+    with near, far, open(socket.recv_fds(far, 1, 1)[1][0], "w") as log:
+        log.write("note")
+    assert "note" in Path("log").read_text()
 
 
 @pytest.mark.parametrize("has_finished", [False, True])

@@ -52,6 +52,29 @@ with stencil.Job() as job:
     job.graph(1)
     print(int(job.launch(lambda: subprocess.call(["sh", "-c", SCRIPT]), reduce="sum")))
 """
+SLOW_STARTER = r"""
+#include <unistd.h>
+static void wait_for_input(void) { char it; write(1, "\n", 1), read(0, &it, 1); }
+__attribute__((used, section(".preinit_array"))) static void (*first)(void) = wait_for_input;
+int main(void) {}
+"""
+"""It waits before any library's constructor has run."""
+STOPS_EARLY = """
+import os, subprocess, sys, stencil
+
+def code(command, send, number):
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    program = subprocess.Popen(command, 0, start_new_session=True, **pipes)
+    program.stdout.read(1)
+    getattr(os, send)(program.pid, number)
+    program.communicate()
+    return -program.returncode
+
+with stencil.Job() as job:
+    job.graph(1)
+    for way in ("./slow", "kill", 15), ("./slow", "kill", 9), ("./script", "killpg", 15):
+        print(int(job.launch(lambda: code(*way), reduce="sum")))
+"""
 
 
 @pytest.fixture(scope="module")
@@ -84,6 +107,30 @@ def test_a_task_stops_its_programs(deaf: Cluster, tmp_path: Path) -> None:
     assert deaf.run("run", script)[0] == wanted == "-15 -15 7 0 -15 15 15\n"
 
 
+def prepare_slow_starter(folder: Path, *options: str) -> None:
+    line = ["cc", *options, "-xc", "-", "-oslow"]
+    subprocess.run(line, input=SLOW_STARTER, text=True, cwd=folder, check=True)
+    (folder / "script").write_text("#! ./slow word\n")
+    (folder / "script").chmod(0o755)
+    (folder / "stops.py").write_text(STOPS_EARLY)
+
+
+def test_one_that_is_stopped_as_it_starts_is_not_taken_for_static(
+    deaf: Cluster, tmp_path: Path
+) -> None:
+    prepare_slow_starter(tmp_path)
+    wanted = run("run", "stops.py", "--reference", cwd=tmp_path)[0]
+    assert deaf.run("run", "stops.py", cwd=tmp_path)[0] == wanted == "15\n9\n15\n"
+
+
+@pytest.mark.parametrize("program", ["slow", "script"])
+def test_a_static_one_is_refused_although_it_is_stopped(tmp_path: Path, program: str) -> None:
+    prepare_slow_starter(tmp_path, "-static")
+    (tmp_path / "stops.py").write_text(STOPS_EARLY.replace("./slow", f"./{program}"))
+    errors = run("run", "stops.py", "--reference", cwd=tmp_path, code=1)[1]
+    assert f"it starts `./{program}`, which does not report" in errors
+
+
 def test_the_notice_of_a_preemption_does_not(deaf: Cluster, tmp_path: Path) -> None:
     (tmp_path / "waits.py").write_text(WAITS)
     (pid := tmp_path / ".stencil-pid").touch()
@@ -91,3 +138,25 @@ def test_the_notice_of_a_preemption_does_not(deaf: Cluster, tmp_path: Path) -> N
     os.kill(int(wait_for(pid.read_text)), signal.SIGTERM)
     (tmp_path / ".stencil-sent").touch()
     assert finish(driver)[0] == "5\n"
+
+
+DOOMED_STARTER = r"""
+#include <signal.h>
+#include <unistd.h>
+static void allow(void) { sigsetmask(0); }
+__attribute__((used, section(".preinit_array"))) static void (*first)(void) = allow;
+int main(int count, char **words) {
+  char it;
+  sigsetmask(~0), write(1, "\n", 1), read(0, &it, 1);
+  return execv(words[0], words);
+}
+"""
+"""It starts another with a signal pending, which ends that one before any constructor has run."""
+
+
+def test_one_that_a_signalled_program_starts_is_not_taken_for_static(tmp_path: Path) -> None:
+    line = ["cc", "-w", "-xc", "-", "-odoomed"]
+    subprocess.run(line, input=DOOMED_STARTER, text=True, cwd=tmp_path, check=True)
+    prepare_slow_starter(tmp_path)
+    (tmp_path / "stops.py").write_text(STOPS_EARLY.replace("./slow", "./doomed"))
+    assert run("run", "stops.py", "--reference", cwd=tmp_path)[0] == "15\n9\n15\n"

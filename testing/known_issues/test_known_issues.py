@@ -24,7 +24,9 @@ class StillBroken(Exception):
     """The script has shown its bug."""
 
 
-def expected_to_fail(name, case):
+def parameters(name, case):
+    if case.get("fixed"):
+        return pytest.param(name, "", id=name)
     reports = ", ".join(case["reports"])
     mark = pytest.mark.xfail(reason=reports, raises=StillBroken, strict=True)
     return pytest.param(name, case["reason"], id=name, marks=mark)
@@ -53,7 +55,7 @@ def run(name, folder):
 
 
 @pytest.mark.timeout(2 * PATIENCE_S)
-@pytest.mark.parametrize("name, reason", [expected_to_fail(*it) for it in CASES.items()])
+@pytest.mark.parametrize("name, reason", [parameters(*it) for it in CASES.items()])
 def test_the_promise_holds(name, reason, tmp_path):
     output = run(name, tmp_path)
     verdict = "".join(re.findall(r"^(?:BROKEN|HELD):.*", output, re.MULTILINE)[-1:])
@@ -67,5 +69,5 @@ def test_each_script_is_listed_and_each_bug_is_documented():
     assert scripts == {name.split()[0] for name in CASES}
     page = (HERE.parents[1] / "docs/known-issues.md").read_text().lower()
     said_to_be_tested = re.findall(r"^- \*\*(.+?)\.\*\*[^†\n]*$", page, re.MULTILINE)
-    reports = {report.lower() for case in CASES.values() for report in case["reports"]}
+    reports = {report.lower() for case in CASES.values() for report in case.get("reports", ())}
     assert reports <= {*said_to_be_tested}

@@ -124,6 +124,7 @@ make_copy() {
     mkdir -p "$copy/bench" "$copy/target/debug"
     cp -R "$root/Cargo.lock" "$root/crates" "$root/testing" "$copy"
     cp -R "$root/bench/control" "$root/bench/programs" "$root/bench/workloads" "$copy/bench"
+    (cd "$root" && cp --parents python/stencil/_libraries/installed.txt "$copy")
     sed 's/^version = ".*"/version = "0.0.0-planted"/' "$root/Cargo.toml" >"$copy/Cargo.toml"
     printf '[[bin]]\nname = "planted-sim"\npath = "src/main.rs"\n' >>"$copy/testing/sim/Cargo.toml"
     [[ ! -d $built/debug ]] || cp -al "$built"/debug/{.fingerprint,build,deps} "$copy/target/debug"

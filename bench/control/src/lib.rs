@@ -95,6 +95,7 @@ pub fn control(
             only_joins: false,
             starts_afresh: true,
             has_witnesses: false,
+            founding_mark: None,
         };
         start.send(config).ok();
     }

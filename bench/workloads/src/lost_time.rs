@@ -33,15 +33,20 @@ impl LostTime {
             return Self::default();
         }
         let share = |us: f64| us / time.total() as f64;
+        // The account only estimates how much task time a save or a replay has added. Where that
+        // leaves less than the tasks declared, it has taken too much.
+        let missing = (declared_us - time.tasks as f64).max(0.0);
+        let from_saves = missing.min(time.checkpoints_and_moves as f64);
+        let from_replays = (missing - from_saves).min(time.recovery as f64);
         Self {
             core_s: time.total() as f64 / 1e6,
             declared: share(declared_us),
-            beyond_declared: share(time.tasks as f64 - declared_us),
-            recovery: share(time.recovery as f64),
+            beyond_declared: share(time.tasks as f64 - declared_us + from_saves + from_replays),
+            recovery: share(time.recovery as f64 - from_replays),
             spares: share(time.spares as f64),
             control: share(time.control as f64),
             imbalance: share(time.imbalance as f64),
-            checkpoints_and_moves: share(time.checkpoints_and_moves as f64),
+            checkpoints_and_moves: share(time.checkpoints_and_moves as f64 - from_saves),
             network: share(time.network as f64),
         }
     }
@@ -62,5 +67,19 @@ impl std::fmt::Display for LostTime {
         let shown = losses.iter().filter(|loss| loss.0 >= 0.0005);
         let shown: Vec<_> = shown.map(|(share, to)| format!("{:.1}% {to}", share * 1e2)).collect();
         f.write_str(&shown.join(", "))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn declared_time_that_the_account_has_blamed_on_a_checkpoint_is_not_lost() {
+        let time =
+            CoreTime { tasks: 700, checkpoints_and_moves: 200, network: 100, ..<_>::default() };
+        let lost = LostTime::new(time, 750.0);
+        assert_eq!((lost.beyond_declared, lost.checkpoints_and_moves), (0.0, 0.15));
+        assert_eq!((lost.declared, lost.network), (0.75, 0.1));
     }
 }

@@ -11,7 +11,7 @@
 //!    `refine` hands groups of partitions from the busiest ranks to those with room. Where
 //!    partitions are few and long, `dataflow` simulates several such placements to choose one.
 //! 4. `policy` makes the best patch if it saves more time than `stall` expects it to take, and
-//!    `trial` undoes it if the job has become slower.
+//!    `trial` undoes it if the job has become slower. `retreat` does if the moved tasks have.
 //!
 //! `journal/refining-balancer.md`, `journal/placing-by-measurement.md` and
 //! `journal/placing-by-cost.md` have the measurements behind the design and its constants.
@@ -21,6 +21,7 @@ mod model;
 mod plan;
 mod policy;
 mod refine;
+mod retreat;
 mod shares;
 mod situation;
 mod speed;

@@ -11,6 +11,7 @@ use stencil_protocol::{Position, RankId};
 use crate::Situation;
 use crate::model::Sample;
 use crate::plan::{Kind, Plan, Planner};
+use crate::retreat::{Rest, Retreat};
 use crate::stall::{Stall, Transfers};
 use crate::trial::Trial;
 use crate::window::{History, Span, Watch, Window};
@@ -72,6 +73,10 @@ pub struct Balancer {
     placed: Placed,
     /// The last patch, until it has been judged.
     trial: Option<Trial>,
+    /// The way back from that patch, and from earlier ones whose trials it cut short.
+    retreat: Option<Retreat>,
+    /// What followed the last retreat.
+    rest: Option<Rest>,
     transfers: Transfers,
     /// How many plans it has advised.
     patches: usize,
@@ -179,7 +184,8 @@ impl Balancer {
             if everything.whole.iterations > QUIET_PROOFS * self.proof_iterations {
                 self.proof_iterations /= 2.0;
             }
-            if let Some(undoing) = self.judge(everything, now) {
+            let retreat = self.retreat_if_harmed(everything, now);
+            if let Some(undoing) = retreat.or_else(|| self.judge(everything, now)) {
                 return Some(undoing);
             }
         }
@@ -195,6 +201,24 @@ impl Balancer {
         let (since_ms, answers) = (now.time_ms, BTreeMap::new());
         self.placed.inquiry = Some(Inquiry { span, cause, since_ms, answers, plans: None });
         Some(Advice::Sample)
+    }
+
+    /// Takes the latest patches back, if their receivers have held the job up ever since.
+    fn retreat_if_harmed(&mut self, span: &Span, now: &Situation) -> Option<Advice> {
+        let (trial, harm) = (self.trial.as_ref()?, self.retreat.as_ref()?.harm(span, now)?);
+        let stall = self.transfers.stall(trial.plan.transfer_bytes, &span.recent, now);
+        // A cost that the moves have caused lasts as long as they do.
+        if !self.pays(harm, stall, f64::MAX, span, now) {
+            return None;
+        }
+        let (plan, rest) = self.retreat.take()?.carry_out(harm, self.rest.is_none(), now);
+        (self.trial, self.rest, self.evened_ranks) = (None, Some(rest), None);
+        let reason = format!(
+            "balancing: undoing the last {} moves, after which slower tasks lost {:.0}%",
+            plan.moves.len(),
+            harm * 100.0
+        );
+        Some(Advice::Rearrange { plan, restarts: stall.restarts, reason })
     }
 
     /// Ends the last patch's trial if `span` is long enough, and undoes the patch if that pays.
@@ -230,7 +254,8 @@ impl Balancer {
     fn is_worth_a_sample(&self, span: &Span, cause: Cause, now: &Situation) -> bool {
         let (window, load_ms) = (&span.recent, span.peak_ms());
         let margin = GAIN_MIN + span.noise + SAVING_MARGIN * window.saving_ms / window.wall_ms;
-        let is_free = self.trial.as_ref().is_none_or(|trial| trial.is_outdated(load_ms));
+        let is_free = self.trial.as_ref().is_none_or(|trial| trial.is_outdated(load_ms))
+            && self.rest.as_ref().is_none_or(|rest| !rest.covers(span, now));
         let is_new = self.placed.sampled.get(&cause).is_none_or(|&(level, highest_ms)| {
             span.whole.level > level || load_ms > NEW_LOAD * highest_ms
         });
@@ -287,6 +312,8 @@ impl Balancer {
         self.has_scattered |= plan.kind == Kind::Scatter;
         self.proof_iterations = (2.0 * self.proof_iterations).max(PROOF_ITERATIONS);
         self.transfers.on_patch(plan.transfer_bytes, now);
+        self.retreat.take_if(|_| self.trial.is_none());
+        self.retreat.get_or_insert_with(|| Retreat::new(span.recent.clone(), now)).on_patch(&plan);
         let patch = std::mem::take(&mut plan.patch);
         self.trial = Some(Trial { plan, before: span, stall_ms: stall.ms });
         Some(Advice::Rearrange { plan: patch, restarts: stall.restarts, reason })

@@ -8,10 +8,10 @@ use crate::plan::Plan;
 use crate::window::Span;
 
 /// A patch is watched for at least this long, and for this many times as long as its stall.
-const WATCHED_MIN_MS: f64 = 2000.0;
+pub(crate) const WATCHED_MIN_MS: f64 = 2000.0;
 const WATCHED_STALLS: f64 = 4.0;
 /// If the busiest rank's load is this many times what was expected, that is a new problem.
-const NEW_PROBLEM: f64 = 1.25;
+pub(crate) const NEW_PROBLEM: f64 = 1.25;
 
 /// A patch that has not been judged yet.
 pub(crate) struct Trial {

@@ -26,6 +26,8 @@ pub struct Config {
     pub starts_afresh: bool,
     /// Whether it otherwise founds one only once a node is up, which could have known of another log.
     pub awaits_node: bool,
+    /// A file outside `dir` that names the cluster's log, so that an empty or outdated `dir` is noticed.
+    pub founding_mark: Option<PathBuf>,
     /// The cluster's credentials.
     pub access: Access,
     /// How quickly a silent leader is replaced.
@@ -46,6 +48,7 @@ impl Config {
             only_joins,
             starts_afresh: false,
             awaits_node: false,
+            founding_mark: None,
             access,
             timing,
             compaction,

@@ -1,7 +1,6 @@
 //! The status in Prometheus's format. No series is for a worker or a partition, so their number
 //! grows only with the jobs.
 
-use std::collections::BTreeMap;
 use std::fmt::Error;
 use std::time::SystemTime;
 
@@ -56,8 +55,7 @@ impl Collector for Scrape {
 
 impl Scrape {
     fn of_jobs(&self, out: &mut DescriptorEncoder) -> Result<(), Error> {
-        // If several jobs have had one name, only the latest is reported.
-        let jobs: BTreeMap<_, _> = self.0.jobs.iter().map(|job| (&job.name, job)).collect();
+        let jobs = self.0.named_jobs();
         let labels = |job: &JobStatus, more: Option<(&'static str, &str)>| -> Labels {
             [("name", job.name.clone())]
                 .into_iter()
@@ -66,15 +64,14 @@ impl Scrape {
         };
         for (name, help, kind, value) in OF_JOBS {
             let series =
-                jobs.values().filter_map(|job| Some((labels(job, None), value(job)? as f64)));
+                jobs.iter().filter_map(|job| Some((labels(job, None), value(job)? as f64)));
             family(out, name, help, kind, series)?;
         }
-        let states =
-            jobs.values().map(|j| (labels(j, Some(("state", words::state(&j.state)))), 1.0));
+        let states = jobs.iter().map(|j| (labels(j, Some(("state", words::state(&j.state)))), 1.0));
         family(out, "job_state", "One, for the state that it is in", Gauge, states)?;
 
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
-        let running = jobs.values().filter(|job| job.state == JobState::Running);
+        let running = jobs.iter().filter(|job| job.state == JobState::Running);
         let ages =
             running.map(|j| (labels(j, None), (now - j.unsaved_since_ms as f64 / 1e3).max(0.0)));
         family(
@@ -85,7 +82,7 @@ impl Scrape {
             ages,
         )?;
 
-        let times = jobs.values().flat_map(|job| {
+        let times = jobs.iter().flat_map(|job| {
             let parts = job.traffic.core_time.parts();
             parts.map(|(part, us)| (labels(job, Some(("use", part))), us as f64 / 1e6))
         });
@@ -111,4 +108,41 @@ fn family(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use stencil_client::protocol::JobId;
+    use stencil_client::protocol::client::Outcome;
+
+    use super::*;
+
+    fn job(id: u64, state: JobState) -> JobStatus {
+        JobStatus {
+            id: JobId(id),
+            name: "sea".into(),
+            state,
+            iteration: <_>::default(),
+            iterations: None,
+            partitions: 0,
+            workers: Vec::new(),
+            spares: 0,
+            attempt: <_>::default(),
+            epoch: <_>::default(),
+            checkpoint: None,
+            unsaved_since_ms: 0,
+            checkpoint_policy: String::new(),
+            needs_input_files: false,
+            traffic: <_>::default(),
+            script: None,
+        }
+    }
+
+    #[test]
+    fn a_retried_job_is_reported_in_place_of_a_later_one_that_has_ended() {
+        let jobs = vec![job(0, JobState::Running), job(1, JobState::Ended(Outcome::Cancelled))];
+        let text = render(Status { jobs, ..Status::default() }).unwrap();
+        let states = Vec::from_iter(text.lines().filter(|it| it.starts_with("stencil_job_state")));
+        assert_eq!(states, [r#"stencil_job_state{name="sea",state="running"} 1.0"#]);
+    }
 }

@@ -15,7 +15,7 @@ pub(crate) fn cluster(cached: &Cached<Status>) -> Value {
         "error": cached.error,
         "leader": status.processes.iter().find(|it| it.leader).map(|leader| &leader.machine),
         "counts": Value::from_iter(counts(status).map(|(name, _, count)| (name, count))),
-        "jobs": status.jobs.iter().map(job).collect::<Value>(),
+        "jobs": status.named_jobs().into_iter().map(job).collect::<Value>(),
     })
 }
 

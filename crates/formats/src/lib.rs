@@ -21,7 +21,7 @@ pub use stored::{DecodeError, decode, encode, since};
 pub const WIRE: u32 = hash(include_bytes!("../listings/wire.txt"));
 /// The format in which this build stores a cluster's state. `listings/log-N.txt` is the layout with
 /// which format N was released, and the first change after that raises this.
-pub const FORMAT: u32 = 5;
+pub const FORMAT: u32 = 6;
 /// Tells apart the layouts that [`FORMAT`] has before it is released.
 pub const LAYOUT: u32 = hash(include_bytes!("../listings/log.txt"));
 /// The releases that wrote format 1 gave no number for it, but one of these layouts.

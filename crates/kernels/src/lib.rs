@@ -166,6 +166,10 @@ impl KernelLoader for Loader {
         self.files.begin_attempt(attempt, undoing);
     }
 
+    fn protect_from_set_up(&self, results: &stencil_model::results::ExportedResults) {
+        self.files.protect_from_set_up(results);
+    }
+
     fn forget(&self, job: u64) {
         files::forget_copies(job);
     }

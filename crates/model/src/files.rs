@@ -50,6 +50,11 @@ impl Version {
         }
     }
 
+    /// Whether it describes a file's contents.
+    pub fn was_read(self) -> bool {
+        matches!(self, Self::Contents { .. } | Self::Large { .. })
+    }
+
     /// The length in bytes, if it describes a file.
     pub fn file_len(self) -> Option<u64> {
         match self {
@@ -141,6 +146,12 @@ impl FileUse {
         let facts = |it: &Self| (it.serial, it.found, it.change, it.set_up);
         let is_alike = |it: &&Self| facts(it) == facts(self) && it.path == self.path;
         self.change.is_none() && uses.iter().filter(is_alike).nth(1).is_some()
+    }
+
+    /// The length of a log before and after the task, if that only added to it.
+    pub fn log_lengths(&self) -> Option<(u64, u64)> {
+        let Some(FileChange::Appended { len }) = self.change else { return None };
+        Some((self.prior.and_then(|it| it.version?.file_len()).unwrap_or(0), len))
     }
 
     /// Whether the outcome depends on which comes first, this change or `other`'s use of the path.

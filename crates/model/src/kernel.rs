@@ -259,6 +259,9 @@ pub trait KernelLoader: Send + Sync {
     /// Says what the first task of this attempt must undo, and for whom its tasks make files.
     fn begin_attempt(&self, _attempt: u32, _undoing: &Undoing, _umask: Option<&Umask>) {}
 
+    /// Says what tasks may not destroy before the job has loaded its export.
+    fn protect_from_set_up(&self, _results: &crate::results::ExportedResults) {}
+
     /// Deletes what was kept in case the tasks of this [job](Lineage::job) were run again.
     fn forget(&self, _job: u64) {}
 

@@ -30,6 +30,7 @@ mod random;
 mod reach;
 mod reduction;
 pub mod resident;
+pub mod results;
 mod rows;
 mod scalar;
 mod schema;

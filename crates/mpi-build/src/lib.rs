@@ -129,6 +129,8 @@ impl Compiler {
             command.arg(format!("-L{}", self.folder.display()));
             // Binding at load time refuses a shared library's missing call before the program runs.
             command.args(["-lstencil_mpi", "-lpthread", "-ldl", "-Wl,-z,now"]);
+            // It must also see a copy freed that has gone back in another way.
+            command.args((self.language == Language::Fortran).then_some("-Wl,--wrap=free"));
         }
         Ok(command)
     }

@@ -57,7 +57,8 @@ pub fn enter<T>(name: &str, call: impl FnOnce(&mut Mpi) -> Result<T>) -> T {
 #[cfg(mpi_library)]
 #[allow(unused_unsafe)]
 mod symbols {
-    use std::ffi::{c_char, c_int};
+    use std::ffi::{c_char, c_int, c_void};
+    use std::sync::LazyLock;
 
     use crate::{arguments::*, calls, handles::*};
 
@@ -81,6 +82,18 @@ mod symbols {
     #[unsafe(no_mangle)]
     unsafe extern "C" fn _gfortran_internal_unpack(descriptor: *const u8, copy: *const u8) {
         unsafe { crate::section::copy_back(descriptor, copy) }
+    }
+
+    /// `stencil mpif90` has the linker lead the program's own calls of `free` here.
+    #[unsafe(no_mangle)]
+    unsafe extern "C" fn __wrap_free(block: *mut c_void) {
+        type Free = unsafe extern "C" fn(*mut c_void);
+        // A program that is linked without that option has no `__real_free`.
+        static FREE: LazyLock<Free> = LazyLock::new(|| unsafe {
+            std::mem::transmute(libc::dlsym(libc::RTLD_DEFAULT, c"free".as_ptr()))
+        });
+        crate::section::on_free(block.addr());
+        unsafe { FREE(block) }
     }
 
     include!(env!("STENCIL_MPI_SYMBOLS"));

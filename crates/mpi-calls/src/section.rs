@@ -8,6 +8,10 @@ use std::cell::{Cell, RefCell};
 use std::mem::ManuallyDrop;
 use std::rc::{Rc, Weak};
 
+const FREED: &str = "the buffer of a nonblocking call was freed before the call had completed. \
+    gfortran does that to a component of an array, such as `cells%heat`, since it passes a copy. \
+    Use a plain array, and assign it after the wait";
+
 /// How gfortran, from version 8 on, describes an array. Its axes follow.
 #[repr(C)]
 struct Descriptor {
@@ -56,6 +60,8 @@ impl Section {
 pub(crate) struct Moves {
     start: Cell<usize>,
     sections: RefCell<Vec<Section>>,
+    /// Whether the program has freed the block that begins there.
+    is_freed: Cell<bool>,
 }
 
 thread_local! {
@@ -65,7 +71,8 @@ thread_local! {
 
 impl Moves {
     pub fn follow(start: *mut u8) -> Rc<Self> {
-        let moves = Rc::new(Self { start: start.addr().into(), sections: RefCell::default() });
+        let (sections, is_freed) = Default::default();
+        let moves = Rc::new(Self { start: start.addr().into(), sections, is_freed });
         FOLLOWED.with(|followed| {
             let mut followed = followed.borrow_mut();
             if followed.len() == followed.capacity() {
@@ -77,11 +84,14 @@ impl Moves {
     }
 
     pub fn has_any(&self) -> bool {
-        !self.sections.borrow().is_empty()
+        self.is_freed.get() || !self.sections.borrow().is_empty()
     }
 
     /// Visits the present address and length of each part of a range that the call was given.
     pub fn for_each_run(&self, start: *mut u8, length: usize, visit: Visit<'_>) {
+        if self.is_freed.get() && length > 0 {
+            stencil_mpi_rank::refuse(FREED);
+        }
         visit_moved(&self.sections.borrow(), start, length, visit);
     }
 }
@@ -91,6 +101,16 @@ type Visit<'a> = &'a mut dyn FnMut(*mut u8, usize);
 fn visit_moved(sections: &[Section], start: *mut u8, length: usize, visit: Visit<'_>) {
     let Some((section, later)) = sections.split_first() else { return visit(start, length) };
     section.for_each_run(start.addr(), length, |at, length| visit_moved(later, at, length, visit));
+}
+
+/// Notes that the program frees `block`. It may be a copy that gfortran took back in a loop of its own.
+#[cfg_attr(not(mpi_library), allow(dead_code))]
+pub(crate) fn on_free(block: usize) {
+    FOLLOWED.with(|followed| {
+        for moves in followed.borrow().iter().filter_map(Weak::upgrade) {
+            moves.is_freed.update(|is_freed| is_freed || moves.start.get() == block);
+        }
+    });
 }
 
 /// Copies a section's elements back, and moves each buffer that begins among them.

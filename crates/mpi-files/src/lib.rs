@@ -17,6 +17,7 @@
 mod calls;
 mod descriptors;
 mod exports;
+mod folder_locks;
 #[cfg(any(test, fuzzing))]
 #[path = "tests/fuzzing.rs"]
 pub mod fuzzing;

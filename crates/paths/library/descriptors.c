@@ -5,9 +5,12 @@
 #include <stdio_ext.h>
 #include <sys/mman.h>
 #include <sys/uio.h>
+#include <time.h>
 
 // Linux's default limit. Only the pages that are used take any memory.
 enum { DESCRIPTORS_MAX = 1 << 20, PAGE_LENGTH = 256 };
+// A task that has not asked for so long may have been paused, and its attempt may be over.
+enum { ANSWER_AGE_MAX_MS = 100 };
 
 static struct descriptor *pages[DESCRIPTORS_MAX / PAGE_LENGTH];
 // No descriptor from this one on has ever been tracked.
@@ -42,6 +45,13 @@ static void forget(int file) {
     if (it && !is_borrowing_memory()) it->state = UNTRACKED;
 }
 
+// It counts the time for which the machine was suspended.
+static int64_t now_ms(void) {
+    struct timespec now = {0};
+    clock_gettime(CLOCK_BOOTTIME, &now);
+    return now.tv_sec * 1000LL + now.tv_nsec / 1000000;
+}
+
 struct descriptor *track(int file, enum state state) {
     struct stat status;
     forget(file);
@@ -53,6 +63,7 @@ struct descriptor *track(int file, enum state state) {
                               .appends = state == LOG,
                               .owner = current_owner(),
                               .opening = __atomic_add_fetch(&openings, 1, __ATOMIC_RELAXED),
+                              .asked_ms = now_ms(),
                               .device = status.st_dev,
                               .inode = status.st_ino,
                               .first_length = status.st_size};
@@ -119,7 +130,7 @@ static void stop_appending(int file, struct descriptor *it) {
     it->state = UNWRITTEN;
 }
 
-// Makes a log's descriptor lead to the file at `path`.
+// Makes a descriptor lead to the file at `path`.
 static void divert(int file, struct descriptor *it, const char *path) {
     struct stat status;
     if (!reopen(file, it, path) || syscall(SYS_fstat, file, &status)) return;
@@ -149,14 +160,35 @@ __attribute__((noinline)) static void announce(int file, struct descriptor *it) 
     bool may_add = may_add_to(path.text);
     if (!is_borrowing_memory()) {
         it->is_announced = true;
+        it->asked_ms = now_ms();
         // A rollback may have replaced a log that was opened as its kernel was loaded.
         if (!may_add || !is_current(file, it)) divert(file, it, may_add ? path.text : "/dev/null");
     }
     errno = saved;
 }
 
+// If the task's attempt is over, its writes go to a private copy from now on, or nowhere.
+__attribute__((noinline)) static void ask_again(int file, struct descriptor *it) {
+    struct path own, room;
+    const char *path = own.text;
+    if (!is_observer_required() || it->owner != current_owner() || is_borrowing_memory()) return;
+    int saved = errno;
+    if (is_current(file, it) && path_of_descriptor(file, &own) && !may_add_to(path)) {
+        bool has_copy = !it->appends && note(UPDATE, AT_FDCWD, &path, &room) && path != own.text;
+        divert(file, it, has_copy ? path : "/dev/null");
+    }
+    it->asked_ms = now_ms();
+    errno = saved;
+}
+
+static void ask_if_stale(int file, struct descriptor *it) {
+    bool has_asked = it && (it->state == WRITTEN || it->is_announced);
+    if (has_asked && now_ms() - it->asked_ms > ANSWER_AGE_MAX_MS) ask_again(file, it);
+}
+
 static bool may_write(int file) {
     struct descriptor *it = find(file);
+    ask_if_stale(file, it);
     if (it && it->state == LOG && !it->is_announced) {
         // gfortran does not seek to where it believes that a descriptor is, as after a `rewind`.
         bool has_gone_back = it->is_fortran_log && !it->has_written &&
@@ -192,6 +224,7 @@ __attribute__((noinline)) static void report_added(int file) {
 static void before_flush(FILE *stream) {
     int saved = errno, file = stream ? fileno(stream) : -1;
     struct descriptor *it = find(file);
+    ask_if_stale(file, it);
     if (it && it->appends) {
         it->uncounted += syscall(SYS_lseek, file, 0L, SEEK_CUR) != it->flushed_offset;
         if (__fpending(stream) && may_write(file)) count_added(file, __fpending(stream));
@@ -204,6 +237,7 @@ static bool may_use(int file) { return may_read(file) && may_write(file); }
 // Even a log is updated if its length is set.
 static bool may_resize(int file) {
     struct descriptor *it = find(file);
+    ask_if_stale(file, it);
     return !it || it->state == WRITTEN || note_update(file, it);
 }
 
@@ -335,6 +369,16 @@ REPLACE(int, close, int file) {
     return ORIGINAL(close)(file);
 }
 
+// It writes at once what does not fit in the stream's buffer.
+REPLACE(size_t, fwrite, const void *items, size_t size, size_t count, FILE *stream) {
+    if (tracked_end && size * count >= BUFSIZ / 2) {
+        int saved = errno, file = fileno(stream);
+        ask_if_stale(file, find(file));
+        errno = saved;
+    }
+    return ORIGINAL(fwrite)(items, size, count, stream);
+}
+
 REPLACE(int, fflush, FILE *stream) {
     before_flush(stream);
     int outcome = ORIGINAL(fflush)(stream), saved = errno;
@@ -364,7 +408,8 @@ static bool has_news(int file, struct descriptor *it) {
 
 // The functions below are described in `../src/library.rs`.
 
-EXPORT void stencil_paths_report_open_files(void) {
+EXPORT uint64_t stencil_paths_report_open_files(void) {
+    uint64_t newest_log = 0;
     for (int file = 0; file < tracked_end; file++) {
         struct descriptor *it = find(file);
         if (!it || it->owner != current_owner() || !is_current(file, it)) continue;
@@ -373,12 +418,14 @@ EXPORT void stencil_paths_report_open_files(void) {
         if (it->flush_units) it->flush_units(&it->unit);
         it->is_announced = false;
         report_added(file);
+        if (it->state == LOG && it->opening > newest_log) newest_log = it->opening;
         // A unit that is unwritten even now is an input. Anything else may hide a buffer.
         if (it->state == UNWRITTEN && it->flush_units) continue;
         struct path path;
         if ((it->state != LOG || has_news(file, it)) && path_of_descriptor(file, &path))
             tell(it->state == LOG ? HELD_LOG : HELD, path.text);
     }
+    return newest_log;
 }
 
 EXPORT uint64_t stencil_paths_newest_log(void) {

@@ -62,9 +62,11 @@ enum kind {
     MAKE_FOLDER = 'f',
 
     STARTING = 'S',
+    STARTING_DYNAMIC = 'D',
     NOT_STARTED = 'N',
     STARTED = 'R',
     CHILD = 'F',
+    SIGNALLED = 'K',
     HELD = 'H',
     HELD_LOG = 'L',
     ADDING = 'A',
@@ -96,7 +98,9 @@ bool is_borrowing_memory(void);
 bool note(enum kind kind, int folder, const char **path, struct path *room);
 // Tells the observer something, and returns whether it has heard.
 bool tell(enum kind kind, const char *text);
-// Tells it that a log is about to be added to, and returns whether that may go on.
+// Whether no change may be made without it, as in a cluster's task.
+bool is_observer_required(void);
+// Tells it that an open file is about to be written, and returns whether that may go on.
 bool may_add_to(const char *path);
 bool path_of_descriptor(int file, struct path *path);
 bool exists(int folder, const char *path);
@@ -126,6 +130,8 @@ struct descriptor {
     bool appends;
     int64_t added, uncounted;
     uint64_t owner, opening;
+    // When the observer last allowed a write.
+    int64_t asked_ms;
     dev_t device;
     ino_t inode;
     off_t first_length, reported_offset, flushed_offset;
@@ -145,6 +151,11 @@ void set_stream(struct descriptor *it, FILE *stream);
 // Asks about an opening with these flags, and gives the state that its descriptor will have.
 bool note_opening(int folder, const char **path, int flags, struct path *room, enum state *state);
 int open_noted(int folder, const char *path, int flags, mode_t mode);
+
+// starting.c
+
+// Tells the observer that a program is about to be started, and returns whether it has heard.
+bool tell_of_start(const char *path);
 
 // termination.c
 

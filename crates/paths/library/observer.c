@@ -113,16 +113,28 @@ static int exchange(struct iovec *parts, size_t count, struct path *other) {
     return error;
 }
 
+bool is_observer_required(void) {
+    const char *address = observer_address();
+    return address && strstr(address, "-required");
+}
+
+// Whether a cluster's task may keep data there, which a rollback must put back.
+static bool may_be_packages_data(const char *path) {
+    const char *ending = strrchr(path, '.');
+    return strstr(path, "-packages/") && !strstr(path, "/__pycache__") &&
+           !(ending && (!strcmp(ending, ".py") || !strcmp(ending, ".so"))) && is_observer_required();
+}
+
 // The observer would ignore these too. Leaving them out here keeps Python's imports quick.
 static bool is_plainly_exempt(const char *path) {
     return !strncmp(path, "/proc/", 6) || !strncmp(path, "/sys/", 5) ||
-           (*path == '/' && strstr(path, "/lib/python3"));
+           (*path == '/' && strstr(path, "/lib/python3") && !may_be_packages_data(path));
 }
 
 // A program may outlive its observer, unless the address says otherwise.
-static bool is_allowed(int error, const char *address) {
+static bool is_allowed(int error) {
     bool is_lost = error == ECONNREFUSED || error == ECONNRESET || error == EPIPE;
-    return !error || (is_lost && !strstr(address, "-required"));
+    return !error || (is_lost && !is_observer_required());
 }
 
 bool note(enum kind kind, int folder, const char **path, struct path *room) {
@@ -143,7 +155,7 @@ bool note(enum kind kind, int folder, const char **path, struct path *room) {
     *other.text = 0;
     int error = exchange(parts, 4, &other);
     if (*other.text) *path = strcpy(room->text, other.text);
-    bool may_go_on = is_allowed(error, address);
+    bool may_go_on = is_allowed(error);
     errno = may_go_on ? saved : error;
     return may_go_on;
 }
@@ -161,7 +173,7 @@ bool tell(enum kind kind, const char *text) { return !send_text(kind, text, strl
 bool may_add_to(const char *path) {
     int error = send_text(ADDING, path, strlen(path));
     // A process that has no descriptor left for the question must not lose its lines.
-    return error == EMFILE || error == ENFILE || is_allowed(error, observer_address());
+    return error == EMFILE || error == ENFILE || is_allowed(error);
 }
 
 struct thread_start {

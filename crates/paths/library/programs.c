@@ -108,7 +108,7 @@ static int start_program(struct start it, char *const *variables) {
     struct path found, other;
     if (it.searches && !strchr(it.path, '/')) it.path = search(it.path, &found);
     if (!note(RUN, AT_FDCWD, &it.path, &other)) return errno;
-    if (!is_program(it.path) || !tell(STARTING, it.path)) return call_original(&it, variables);
+    if (!is_program(it.path) || !tell_of_start(it.path)) return call_original(&it, variables);
     if (!it.is_spawn) tell_of_child(getpid());
     int error = call_with_library(&it, variables, address);
     if (error) tell(NOT_STARTED, it.path);
@@ -188,7 +188,7 @@ static char *in_observed_shell(const char *command) {
     const char *address = observer_address();
     char *text = NULL;
     size_t length;
-    if (!command || !address || !tell(STARTING, "/bin/sh")) return NULL;
+    if (!command || !address || !tell_of_start("/bin/sh")) return NULL;
     FILE *out = open_memstream(&text, &length);
     if (!out) return NULL;
     fprintf(out, "export LD_PRELOAD=\"%s${LD_PRELOAD+:$LD_PRELOAD}\" STENCIL_PATHS=%s:/bin/sh; ",

@@ -15,8 +15,10 @@ const INSTALLED: [&str; 10] =
     ["bin", "etc", "include", "lib", "lib32", "lib64", "libexec", "run", "sbin", "share"];
 /// The C library and its plug-ins keep each machine's lists of users, fonts and the like in these.
 const MACHINE_STATE: [&str; 3] = ["/var/cache", "/var/db", "/var/lib"];
-/// How the names of folders begin that hold packages, caches or Stencil's workspaces anywhere.
-const NAMES: [&str; 5] = ["site-packages", "dist-packages", "__pycache__", ".stencil", ".job-"];
+/// How the names of folders begin that hold packages anywhere.
+const PACKAGES: [&str; 2] = ["site-packages", "dist-packages"];
+/// The same for caches and Stencil's workspaces.
+const WORKSPACES: [&str; 3] = ["__pycache__", ".stencil", ".job-"];
 
 /// Other processes use these at any time, so no rollback may touch them: what a machine keeps while
 /// it runs, and the caches and settings of well-known programs in the home folder.
@@ -33,7 +35,11 @@ static HOMES: LazyLock<Vec<PathBuf>> = LazyLock::new(|| {
 });
 
 pub(crate) fn is_exempt_name(name: &OsStr) -> bool {
-    NAMES.iter().any(|start| name.as_bytes().starts_with(start.as_bytes()))
+    begins_with_any(name, &PACKAGES) || begins_with_any(name, &WORKSPACES)
+}
+
+fn begins_with_any(name: &OsStr, starts: &[&str]) -> bool {
+    starts.iter().any(|start| name.as_bytes().starts_with(start.as_bytes()))
 }
 
 fn is_exempt_root(path: &Path) -> bool {
@@ -58,13 +64,16 @@ pub fn is_exempt(path: &Path, working_directory: &Path) -> bool {
 
 /// Whether a task's change to an exempt path may be to the job's own data, and so must be undone.
 pub(crate) fn may_hold_data(path: &Path) -> bool {
+    let is_code = path.extension().is_some_and(|it| it == "py" || it == "so");
     let is_of_software = |it: &Path| {
         let (name, parent) = (it.file_name().unwrap_or_default(), it.parent());
-        is_exempt_name(name)
+        begins_with_any(name, &WORKSPACES)
+            || (is_code && begins_with_any(name, &PACKAGES))
             || (OF_PROGRAMS.iter().any(|it| name == *it)
                 && HOMES.iter().any(|it| Some(&**it) == parent))
     };
-    !VIRTUAL.iter().chain(&IN_COMMON_USE).any(|it| path.starts_with(it))
+    let is_in = |folders: &[&str]| folders.iter().any(|it| path.starts_with(it));
+    (is_in(&DATA) || !(is_in(&VIRTUAL) || is_in(&IN_COMMON_USE)))
         && !path.ancestors().any(is_of_software)
 }
 
@@ -102,5 +111,14 @@ mod tests {
         for (path, folder, wanted) in cases {
             assert_eq!(is_exempt(path.as_ref(), folder.as_ref()), wanted, "{path} in {folder}");
         }
+    }
+
+    #[test]
+    fn a_folder_of_data_is_like_any_other_although_it_lies_among_devices() {
+        for folder in ["/data", "/dev/shm", "/run/media/disk"] {
+            let holds = |name| may_hold_data(&Path::new(folder).join(name));
+            assert!(holds("site-packages/count.txt") && !holds("site-packages/a.py"), "{folder}");
+        }
+        assert!(!may_hold_data("/dev/null".as_ref()) && !may_hold_data("/run/lock/a".as_ref()));
     }
 }

@@ -8,6 +8,7 @@
 //! or [`Observer::observe_thread`]. The programs that it then starts report to the same observer.
 
 pub mod access_lists;
+pub mod changes;
 mod exemptions;
 #[cfg(any(test, fuzzing))]
 #[path = "tests/fuzzing.rs"]
@@ -17,6 +18,7 @@ mod library;
 mod observer;
 mod reading;
 mod shadow;
+mod starts;
 pub mod stores;
 pub mod umask;
 mod versions;
@@ -30,5 +32,5 @@ pub use library::{
 pub use observer::{Handler, Observer};
 pub use reading::Reading;
 pub use shadow::private_place;
-pub use versions::{HASHED_BYTES_MAX, Versions};
+pub use versions::{HASHED_BYTES_MAX, Versions, is_opened_to_replace, size_of_data};
 pub use wire::{Access, Answer, Call, Notice};

@@ -23,7 +23,7 @@ pub(crate) struct Functions {
     pub leave_thread: extern "C" fn(bool),
     send: unsafe extern "C" fn(*const u8, usize) -> c_int,
     set_paused: extern "C" fn(bool) -> bool,
-    report_open_files: extern "C" fn(),
+    report_open_files: extern "C" fn() -> u64,
     newest_log: extern "C" fn() -> u64,
     attach: extern "C" fn(),
 }
@@ -158,8 +158,9 @@ pub fn send(message: &[u8]) -> bool {
 
 /// Flushes the logs of C and Fortran, and tells the observer of the files that are still open for
 /// writing. Under [`observe_thread`](crate::Observer::observe_thread), only the owner's count.
-pub fn report_open_files() {
-    Functions::loaded().inspect(|it| (it.report_open_files)());
+/// Returns the [number](newest_log) of the newest log among them.
+pub fn report_open_files() -> u64 {
+    Functions::loaded().map_or(0, |it| (it.report_open_files)())
 }
 
 /// A number that is greater for each log that the process opens, or 0 if it has none open.

@@ -14,6 +14,7 @@ use rustix::rand::{GetRandomFlags, getrandom};
 use crate::exemptions::{self, is_exempt, may_hold_data};
 use crate::library::{self, Functions};
 use crate::shadow::{self, resolve};
+use crate::starts::{Starts, is_signalled};
 use crate::wire::{Access, Answer, Call, Message, Notice, RawCall};
 
 /// Room for three paths.
@@ -33,6 +34,11 @@ pub trait Handler: Send + 'static {
 
     /// Whether it is also to be given such a call on an exempt path, if a job could keep data there.
     fn hears_exempt(&mut self, _access: Access) -> bool {
+        false
+    }
+
+    /// Whether to deny the removal of an exempt path, which may lie among results.
+    fn spares(&mut self, _path: &Path) -> bool {
         false
     }
 
@@ -134,18 +140,23 @@ impl Drop for Observer {
 
 fn serve(listener: &OwnedFd, handler: &mut dyn Handler) {
     library::set_paused(true);
-    let mut room = vec![0; MESSAGE_BYTES_MAX];
+    let (mut room, mut starts) = (vec![0; MESSAGE_BYTES_MAX], Starts::default());
     loop {
         match net::accept_with(listener, SocketFlags::CLOEXEC) {
             // The caller may have been killed.
-            Ok(connection) => _ = answer(&connection, &mut room, handler),
+            Ok(connection) => _ = answer(&connection, &mut room, &mut starts, handler),
             Err(Errno::INVAL) => return,
             Err(_) => std::thread::sleep(Duration::from_millis(1)),
         }
     }
 }
 
-fn answer(connection: &OwnedFd, room: &mut [u8], handler: &mut dyn Handler) -> io::Result<()> {
+fn answer(
+    connection: &OwnedFd,
+    room: &mut [u8],
+    starts: &mut Starts,
+    handler: &mut dyn Handler,
+) -> io::Result<()> {
     let peer = net::sockopt::socket_peercred(connection)?;
     if peer.uid != rustix::process::geteuid() {
         return Ok(());
@@ -158,11 +169,27 @@ fn answer(connection: &OwnedFd, room: &mut [u8], handler: &mut dyn Handler) -> i
             given = call.start.join(call.path);
             decide(&call, &given, pid, handler)
         }
-        Some(Message::Notice(notice)) => match (handler.on_notice(notice, pid), notice) {
-            (false, Notice::Message(_)) => Answer::Deny(Errno::NOMSG.raw_os_error()),
-            (true, Notice::Adding(_)) => Answer::Deny(Errno::CANCELED.raw_os_error()),
-            _ => Answer::Proceed,
-        },
+        Some(Message::StartingDynamic(program)) => {
+            handler.on_notice(Notice::Starting(program), pid);
+            if is_signalled(pid) {
+                handler.on_notice(Notice::NotStarted(program), pid);
+            } else {
+                starts.add(program);
+            }
+            Answer::Proceed
+        }
+        Some(Message::Signalled) => {
+            starts.on_signal().for_each(|it| _ = handler.on_notice(Notice::NotStarted(&it), pid));
+            Answer::Proceed
+        }
+        Some(Message::Notice(notice)) => {
+            starts.on_notice(notice);
+            match (handler.on_notice(notice, pid), notice) {
+                (false, Notice::Message(_)) => Answer::Deny(Errno::NOMSG.raw_os_error()),
+                (true, Notice::Adding(_)) => Answer::Deny(Errno::CANCELED.raw_os_error()),
+                _ => Answer::Proceed,
+            }
+        }
         None => Answer::Proceed,
     };
     retry_on_intr(|| net::send(connection, &answer.encode(&given), SendFlags::NOSIGNAL))?;
@@ -181,6 +208,9 @@ fn decide(call: &RawCall<'_>, given: &Path, pid: u32, handler: &mut dyn Handler)
     let is_ignored = |it: &Path| is_unwatched(it) && !(hears_exempt && may_hold_data(it));
     // A cache in the home folder stays exempt if it is a link to another disk.
     let is_plain = !given.components().any(|it| it == Component::ParentDir);
+    if access == Access::Remove && is_ignored(given) && handler.spares(given) {
+        return Answer::Deny(libc::EACCES);
+    }
     if !given.is_absolute() || (is_plain && is_ignored(given)) {
         return Answer::Proceed;
     }

@@ -8,6 +8,9 @@ use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::xxh3_128;
 
+/// Begins the name of a job's store of copies for rollbacks.
+pub const UNDO_PREFIX: &str = ".stencil-undo-";
+
 /// The place for a store called `name`: the outermost folder around `folder`, on the same file
 /// system, to which the user can write. A store that exists already keeps its place, whatever has
 /// become of those permissions.

@@ -91,7 +91,7 @@ impl Answer {
 pub enum Notice<'a> {
     /// A program is about to be started. One of the next two follows, unless it is static.
     Starting(&'a Path),
-    /// It could not be started.
+    /// It could not be started. Or it is not static, and a signal may end it before it reports.
     NotStarted(&'a Path),
     /// It has loaded the library.
     Started(&'a Path),
@@ -101,8 +101,9 @@ pub enum Notice<'a> {
     Held(&'a Path),
     /// A log is still open, and is new or has been added to since the last such notice.
     HeldLog(&'a Path),
-    /// An open log is about to be added to, for the first time since that notice or its opening. If
-    /// the answer is true, all that its descriptor is given from now on is dropped.
+    /// An open log is about to be added to, for the first time since that notice or its opening. Or
+    /// a task is about to write to any open file, and has not asked for some time. If the answer is
+    /// true, nothing that the descriptor is given from now on reaches that file.
     Adding(&'a Path),
     /// A descriptor has added so many bytes to a log, and perhaps more unless the count is exact.
     #[allow(missing_docs)]
@@ -128,6 +129,10 @@ pub(crate) struct RawCall<'a> {
 pub(crate) enum Message<'a> {
     Call(RawCall<'a>),
     Notice(Notice<'a>),
+    /// Like [`Notice::Starting`], for a program that will load the library if it lives so long.
+    StartingDynamic(&'a Path),
+    /// A signal that can end a process has been sent.
+    Signalled,
 }
 
 fn as_path(bytes: &[u8]) -> &Path {
@@ -139,6 +144,8 @@ impl<'a> Message<'a> {
         let (&kind, text) = message.split_first()?;
         Some(Self::Notice(match kind {
             b'S' => Notice::Starting(as_path(text)),
+            b'D' => return Some(Self::StartingDynamic(as_path(text))),
+            b'K' => return Some(Self::Signalled),
             b'N' => Notice::NotStarted(as_path(text)),
             b'R' => Notice::Started(as_path(text)),
             b'F' => Notice::Child(str::from_utf8(text).ok()?.parse().ok()?),

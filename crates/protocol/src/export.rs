@@ -4,6 +4,8 @@
 //! format. To rename one in the code, keep the old name with `#[serde(rename)]`. It uses only plain
 //! numbers and strings, so that no change to the model's types can reach the format.
 
+mod moved;
+mod results;
 mod topologies;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,11 +18,11 @@ use stencil_model::{
     Schema, Structure, Tile, Tiled, Topology, TopologyId,
 };
 
+pub use moved::INPUT;
+pub use results::ExportedResult;
+/// Its configuration is [`crate::client::Origin::loader_config`].
+pub use stencil_model::results::LOAD_KERNEL;
 pub use topologies::{Pairing, TopologyDescription, TopologyNote, foreign_note, set_up_notes};
-
-/// The built-in kernel that fills the fields that it writes from an export. Its configuration is
-/// [`crate::client::Origin::loader_config`].
-pub const LOAD_KERNEL: &str = "load export";
 
 /// Everything in an export but the fields' data and the whole pages of its record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,7 +52,7 @@ pub struct Description {
     /// Its fields, in order of declaration.
     pub fields: Vec<FieldDescription>,
     /// For each name of a kernel, the hashes of all code that was declared under it. Under
-    /// [`LOAD_KERNEL`] are the hash, length and path of each file that tasks both wrote and read.
+    /// [`LOAD_KERNEL`] are lines that name files of the job, and the jobs that led to it.
     pub kernels: BTreeMap<String, BTreeSet<String>>,
     /// The newest restart point, if its driver made any.
     pub restart_point: Option<PointDescription>,

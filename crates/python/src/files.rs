@@ -17,7 +17,8 @@ use stencil_client::{
 };
 use stencil_model::files::Version;
 use stencil_paths::{
-    Access, Answer, Call, Gate, Observer, Reading, Versions, is_exempt, resolve, set_paused,
+    Access, Answer, Call, Gate, Handler, Observer, Reading, Versions, is_exempt, resolve,
+    set_paused,
 };
 
 use crate::aside::Aside;
@@ -28,6 +29,8 @@ use crate::fence::Fence;
 const CHANGES_MAX: usize = 1024;
 /// So many are kept from one restart point to the next.
 const RECENT_MAX: usize = 1 << 16;
+/// A part of every path in an output's workspace.
+const WORKSPACE: &str = "/time/.job-";
 
 static VERSIONS: LazyLock<Versions> = LazyLock::new(Versions::default);
 
@@ -83,11 +86,25 @@ impl Shared {
         Ok(Ok(gate))
     }
 
-    fn on_call(&self, call: &Call) -> Answer {
+    /// An output's workspace is not watched, but records wait there to be shown.
+    fn denial_in_workspace(&self, removed: &Path) -> Option<String> {
+        if !removed.to_string_lossy().contains(WORKSPACE) {
+            return None;
+        }
+        let mut uses = self.lock();
+        let path = resolve(removed);
+        let path = path.to_str()?;
+        let is_result = uses.protectors().any(|it| it.protects(path))
+            || uses.endangers_export(path, FileAccess::Remove);
+        is_result.then(|| uses.denial(path, FileAccess::Remove))?
+    }
+
+    /// Has `judge` answer a call that the fences let pass.
+    fn answer(&self, call: &Call, judge: fn(&mut Uses, &Call) -> Answer) -> Answer {
         let passed = self.pass_fences(&call.path, call.access.is_change(), None);
         let mut uses = self.lock();
         match passed.unwrap_or_else(|error| Err(error.to_string())) {
-            Ok(gate) => match uses.on_call(call) {
+            Ok(gate) => match judge(&mut uses, call) {
                 Answer::Proceed => gate.map_or(Answer::Proceed, Answer::Through),
                 denial => denial,
             },
@@ -99,10 +116,59 @@ impl Shared {
     }
 }
 
+impl Handler for Shared {
+    fn on_call(&mut self, call: &Call) -> Answer {
+        self.answer(call, Uses::on_call)
+    }
+
+    fn spares(&mut self, path: &Path) -> bool {
+        self.denial_in_workspace(path).is_some()
+    }
+}
+
+/// For a process that has no observer, judges the calls that destroy, and then fences all changes.
+struct Guard(Shared);
+
+impl Handler for Guard {
+    fn on_call(&mut self, call: &Call) -> Answer {
+        if call.access.is_change() && !self.0.lock().fences.is_empty() {
+            return self.0.answer(call, |_, _| Answer::Proceed);
+        }
+        let access = match call.access {
+            Access::MoveAway | Access::Remove => FileAccess::Remove,
+            Access::Replace => FileAccess::Replace,
+            _ => return Answer::Proceed,
+        };
+        let mut uses = self.0.lock();
+        let denial = uses.denial(&call.path.to_string_lossy(), access);
+        denial.map_or(Answer::Proceed, |why| uses.deny(why))
+    }
+
+    fn spares(&mut self, path: &Path) -> bool {
+        self.0.spares(path)
+    }
+}
+
+fn results_of(cluster: PathBuf, name: &str, is_repeated: bool) -> PyResult<Results> {
+    blocking(|| {
+        let cluster = client::Cluster::connect(cluster)?;
+        cluster.with_interrupt(crate::convert::on_signal()).results(name, is_repeated)
+    })
+}
+
 #[derive(Default)]
 struct Uses {
-    /// Protects the results of the job that the script has yet to open.
-    before_job: Arc<FileWatch>,
+    /// They protect the results of the jobs that the script may be about to open.
+    before_job: Vec<Arc<FileWatch>>,
+    /// Whether those jobs come after one that the script has finished.
+    is_between_jobs: bool,
+    /// Then, what that one's tasks had left in their files, if an earlier run launched them.
+    left_by_last_job: BTreeMap<String, Version>,
+    /// The exported results that Python code has opened in a way that keeps their contents.
+    updated_in_place: BTreeSet<String>,
+    /// The logs with lines from after the export that the script has read. It may cut those back.
+    overgrown: BTreeSet<String>,
+
     jobs: Vec<Weak<FileWatch>>,
     fences: Vec<Arc<Fence>>,
     /// Those that were lifted last. A call may still be on its way through one of their gates.
@@ -169,7 +235,20 @@ impl Uses {
 
     /// Why the script may not make this use, if it may not.
     fn denial(&mut self, path: &str, access: FileAccess) -> Option<String> {
+        if matches!(access, FileAccess::Read | FileAccess::Update) && self.is_ahead_of_script(path)
+        {
+            return Some(format!(
+                "the script is being run again, so it may not use `{path}` here: one of its later \
+                 jobs, or something else, has changed that since. Give each job's files names of \
+                 their own"
+            ));
+        }
         if !self.is_denied(path, access) {
+            let is_in_place = access == FileAccess::Update && self.updated_in_place.contains(path);
+            let is_cut = access == FileAccess::Replace && self.overgrown.contains(path);
+            if !(is_in_place || is_cut) && self.endangers_export(path, access) {
+                return Some(self.deny_for_export(path));
+            }
             return self.spared.denial(path.as_ref(), access, self.finished.is_none());
         }
         if self.finished.is_some() {
@@ -178,9 +257,48 @@ impl Uses {
         Some(denial(path))
     }
 
+    /// Whether a rerun that is between two jobs would find a later version at `path`.
+    fn is_ahead_of_script(&self, path: &str) -> bool {
+        let differs =
+            |left: &Version| (TOOLS.version)(path).is_some_and(|it| !it.agrees_with(*left));
+        self.is_between_jobs
+            && (self.before_job.iter().any(|it| it.has_written(path))
+                || self.left_by_last_job.get(path).is_some_and(differs))
+            && exists(path)
+    }
+
+    fn protect_before_job(&mut self, results: Results) {
+        let watch = FileWatch::default();
+        watch.protect(results);
+        self.before_job.push(watch.into());
+    }
+
+    fn protectors(&self) -> impl Iterator<Item = Arc<FileWatch>> {
+        self.watches().chain(self.before_job.iter().cloned())
+    }
+
+    fn endangers_export(&self, path: &str, access: FileAccess) -> bool {
+        self.protectors().any(|it| it.endangers_export(path, access))
+    }
+
+    /// It also warns, since a script that clears a folder often ignores errors.
+    fn deny_for_export(&mut self, path: &str) -> String {
+        let why = format!(
+            "the job is being resumed, so the script may not remove or overwrite `{path}`: that \
+             holds results from before the export. Clear results before the first run, and not in \
+             the script; open a log with mode \"a\", and write its header only if it is empty; and \
+             in a repeated step, change it only `if not job.is_catching_up`. To go on without \
+             those results, move them away"
+        );
+        if self.finished.is_some() {
+            self.spared.add(path.as_ref());
+        }
+        self.deny(why.clone());
+        why
+    }
+
     fn is_denied(&self, path: &str, access: FileAccess) -> bool {
-        let mut watches =
-            self.jobs.iter().filter_map(Weak::upgrade).chain([self.before_job.clone()]);
+        let mut watches = self.protectors();
         let makes = access != FileAccess::Remove;
         matches!(access, FileAccess::Update | FileAccess::Replace | FileAccess::Remove)
             && (watches.any(|it| {
@@ -192,16 +310,25 @@ impl Uses {
         if access == FileAccess::Replace {
             self.fences.iter().for_each(|it| it.before_rewrite(path.as_ref()));
         }
+        let is_overgrown = |it: Arc<FileWatch>| {
+            it.endangers_export(path, FileAccess::Replace) && it.has_outgrown_export(path)
+        };
+        if access == FileAccess::Read && self.protectors().any(is_overgrown) {
+            self.overgrown.insert(path.into());
+        }
         self.early.note(path, TrailUse::Of(access));
         self.jobs.retain(|it| it.upgrade().inspect(|watch| watch.note(path, access)).is_some());
         if access >= FileAccess::Update {
+            self.left_by_last_job.remove(path);
             if self.recent.len() < RECENT_MAX {
                 *self.recent.entry(path.into()).or_insert(true) &= access == FileAccess::Add;
             }
             let earlier = self.changes.iter().rposition(|(it, _)| it == path);
             let (_, mut change) =
                 earlier.and_then(|at| self.changes.remove(at)).unwrap_or_default();
-            change.is_lost |= access >= FileAccess::Replace && exists(path);
+            change.is_lost |= access >= FileAccess::Replace
+                && exists(path)
+                && !self.updated_in_place.contains(path);
             change.is_made = change.is_made || access >= FileAccess::Replace || !exists(path);
             self.changes.push_back((path.into(), change));
             self.changes.drain(..self.changes.len().saturating_sub(CHANGES_MAX));
@@ -225,7 +352,9 @@ impl Uses {
         if self.creating.as_deref() == Some(path) && access == FileAccess::Read {
             return Answer::Proceed;
         }
-        let Some(why) = self.denial(path, access) else {
+        // To move a file is to read it.
+        let is_read = call.access == Access::MoveAway && self.is_ahead_of_script(path);
+        let Some(why) = self.denial(path, if is_read { FileAccess::Read } else { access }) else {
             if call.access == Access::MoveAway {
                 self.denial(path, FileAccess::Read);
                 self.note_for_reruns(path, TrailUse::Of(FileAccess::Read));
@@ -330,8 +459,9 @@ impl Files {
     pub fn add_job(&self, watch: &Arc<FileWatch>, was_protected: bool) {
         let mut uses = self.shared.lock();
         uses.jobs.push(Arc::downgrade(watch));
+        uses.left_by_last_job.clear();
         if was_protected {
-            (uses.before_job, uses.has_opened_protected_job) = (Arc::default(), true);
+            (uses.before_job, uses.has_opened_protected_job) = (Vec::new(), true);
         }
     }
 
@@ -373,24 +503,14 @@ impl Files {
     /// Has the preloaded library show every use, and says whether the process has that library.
     fn observe(&self) -> PyResult<bool> {
         let shared = self.shared.clone();
-        let start = || Observer::start(move |call: &Call| shared.on_call(call));
+        let start = || Observer::start(shared);
         let observer = crate::convert::deaf_to_interrupt(start)?;
         Ok(observer.observe_process() && self.observer.set(observer).is_ok())
     }
 
     /// The variables with which a program is kept from destroying the results that are protected.
     fn guard_programs(&self) -> PyResult<BTreeMap<OsString, OsString>> {
-        let shared = self.shared.clone();
-        let judge = move |call: &Call| {
-            let access = match call.access {
-                Access::MoveAway | Access::Remove => FileAccess::Remove,
-                Access::Replace => FileAccess::Replace,
-                _ => return Answer::Proceed,
-            };
-            let mut uses = shared.lock();
-            let denial = uses.denial(&call.path.to_string_lossy(), access);
-            denial.map_or(Answer::Proceed, |why| uses.deny(why))
-        };
+        let judge = Guard(self.shared.clone());
         let observer = crate::convert::deaf_to_interrupt(|| Observer::start(judge))?;
         let address = format!("{}:", self.guard.get_or_init(|| observer).address());
         let mut program = std::process::Command::new("");
@@ -445,21 +565,48 @@ impl Files {
 
     /// Protects the results of a job until it is opened.
     fn protect(&self, cluster: PathBuf, name: &str, is_repeated: bool) -> PyResult<()> {
-        let ask = || {
-            let cluster = client::Cluster::connect(cluster)?;
-            cluster.with_interrupt(crate::convert::on_signal()).results(name, is_repeated)
-        };
-        let results = blocking(ask)?;
+        let results = results_of(cluster, name, is_repeated)?;
         let mut uses = self.shared.lock();
         uses.finished = is_repeated.then(|| results.clone());
-        uses.before_job.protect(results);
+        uses.protect_before_job(results);
         Ok(())
+    }
+
+    /// Protects the results of the job that a repeated script will open next, which may have finished.
+    fn protect_next(&self, cluster: PathBuf, name: &str) -> PyResult<()> {
+        let results = results_of(cluster, name, true)?;
+        let mut uses = self.shared.lock();
+        uses.protect_before_job(results);
+        uses.is_between_jobs = true;
+        Ok(())
+    }
+
+    /// Call it before the process leaves its newest job, whose watch goes with it.
+    fn note_what_tasks_left(&self) {
+        let mut uses = self.shared.lock();
+        let left = uses.watches().last().map(|it| it.left_by_earlier_tasks());
+        uses.left_by_last_job = left.unwrap_or_default();
     }
 
     /// Why the script may not make this use, if it may not.
     fn denial(&self, path: &str, access: &str) -> PyResult<Option<String>> {
         let access = self::access(access)?;
         Ok(self.shared.lock().denial(path, access))
+    }
+
+    /// The same for the removal of a path that is none of the job's files, as far as tasks go.
+    fn denial_of_unwatched_removal(&self, path: PathBuf) -> Option<String> {
+        let path = unobserved(|| std::path::absolute(path).map(|it| resolve(&it))).ok()?;
+        self.shared.denial_in_workspace(&path)
+    }
+
+    /// Call it before Python code opens `path` in a way that keeps its contents. Compiled code gets
+    /// no such trust, since Fortran opens a file in that way and then cuts it where it writes.
+    fn before_update_in_place(&self, path: &str) {
+        let mut uses = self.shared.lock();
+        if uses.endangers_export(path, FileAccess::Update) {
+            uses.updated_in_place.insert(path.into());
+        }
     }
 
     /// Call it before each use. Says why a driver that has been replaced may not make it.

@@ -245,8 +245,8 @@ impl Job {
         Ok(self.call(|job| job.auto_tiles(&shape, width, sea, cells_max))?.tiles)
     }
 
-    fn auto_parts(&self, faces: u64, numbers: &str, is_compiled: bool) -> PyResult<u32> {
-        self.call(|job| job.auto_parts(faces, numbers, client::TileCellsMax::of(is_compiled)))
+    fn auto_parts(&self, faces: u64, numbers: &str) -> PyResult<u32> {
+        self.call(|job| job.auto_parts(faces, numbers))
     }
 
     fn grid(

@@ -39,6 +39,7 @@ class JobCore(Described):
     _outputs: list[Any]
     _heirs: list[Any]
     """The outputs that take their stores over once the job has loaded its export."""
+    _launch_count = 0
     _uploads: dict[str, int] | None = None
     """By field, a checksum of what has been uploaded, until the resumable loop begins."""
     _staggered_axes: frozenset[int] = frozenset()

@@ -10,6 +10,7 @@ import secrets
 import socket
 import subprocess
 import sys
+import threading
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -21,9 +22,12 @@ _NAMER = "STENCIL_JOB_NAMER"
 """Holds the id of the process that has used the command line's name, and that name."""
 _FAMILY = "STENCIL_JOB_FAMILY"
 """Holds a word that the processes of one run of a script share, and the name that it was given."""
+_UNFINISHED = "STENCIL_UNFINISHED"
+"""Tells a batch job which the script submits that the script's job had yet to finish."""
 _UNORDERED = 0
 """The number of a job that has no place among its script's, since several processes open those."""
-_named = itertools.count(1)
+_named, _counting = 0, threading.Lock()
+_is_rerun = False
 _reserved: dict[str, socket.socket] = {}
 _managers: set[tuple[int, ...]] = set()
 """The identities of the children that `multiprocessing` has started as managers."""
@@ -42,13 +46,22 @@ class Naming(NamedTuple):
     is_named_as_first: bool = False
 
 
+def count_jobs(more: int = 0) -> int:
+    """How many jobs the script has named, with `more` that it names now or has skipped."""
+    global _named
+    with _counting:
+        _named += more
+        return _named
+
+
 def name_job(asked: str | None, is_reference: bool) -> Naming:
     """The command line's name, else the script's, else one that no other job has."""
-    nth = next(_named)
+    nth = count_jobs(1)
     # The order of a notebook's jobs says nothing about any script.
     number = nth if hasattr(sys.modules["__main__"], "__file__") else None
     if _is_in_pool():
         number = _UNORDERED
+    _note_unfinished()
     if given := os.environ.get("STENCIL_JOB"):
         if not _claim_name(given):
             return Naming(f"{given}-{asked or secrets.token_hex(3)}", _UNORDERED, asked)
@@ -66,8 +79,19 @@ def name_job(asked: str | None, is_reference: bool) -> Naming:
     return Naming(asked or f"{script or 'python'}-{secrets.token_hex(3)}", number, asked)
 
 
+def name_to_repeat(name: str) -> str | None:
+    """What the job after `name` will be called, if this is a rerun of a submitted script."""
+    given = os.environ.get("STENCIL_JOB", "")
+    counted = re.fullmatch(rf"{re.escape(given)}(?:-(\d+))?", name)
+    if not (counted and _is_rerun and "STENCIL_SUBMISSION" in os.environ):
+        return None
+    return f"{given}-{int(counted[1] or 1) + 1}"
+
+
 def note_opened(naming: Naming, job: _native.Job) -> None:
     """An export may not say which job it is of, or the script may have gained jobs since."""
+    global _is_rerun
+    _is_rerun |= job.is_catching_up()
     if not (place := job.exported_place()):
         return
     name, number, asked, is_legacy = place
@@ -87,6 +111,7 @@ def note_opened(naming: Naming, job: _native.Job) -> None:
 
 def note_finished(name: str) -> None:
     """A submission has one job, so its name is no use to a process that the script starts later."""
+    os.environ.pop(_UNFINISHED, None)
     if name == os.environ.get("STENCIL_JOB") and (mark := _finished_mark(name)):
         with suppress(OSError):
             mark.touch()
@@ -105,6 +130,11 @@ def is_export_unused() -> bool:
     listed = subprocess.run(command, capture_output=True, text=True, check=False).stdout
     jobs = map(json.loads, listed.splitlines())
     return any((job["name"], job["state"]) == (name, "queued") for job in jobs)
+
+
+def _note_unfinished() -> None:
+    if "STENCIL_HALT" in os.environ:
+        os.environ[_UNFINISHED] = "1"
 
 
 def _claim_name(given: str) -> bool:
@@ -188,3 +218,4 @@ def _drop_reservations() -> None:
 os.register_at_fork(before=_note_managers, after_in_child=_drop_reservations)
 if (_given := os.environ.get("STENCIL_JOB")) and not _family(_given):
     os.environ[_FAMILY] = f"{_lineage}:{_given}"
+_note_unfinished()

@@ -84,7 +84,7 @@ def rescue(folder: str | os.PathLike[str], name: str) -> None:
 
 def resolve(path: str | os.PathLike[str]) -> str:
     """`path` for every machine. A submitted script's paths start where it was submitted."""
-    return os.path.abspath(os.path.join(os.environ.get("STENCIL_SUBMITTED_FROM", ""), path))
+    return os.path.abspath(path if os.path.isabs(path) else os.path.join(working_directory(), path))
 
 
 def resolve_output(path: str | os.PathLike[str]) -> str:
@@ -98,6 +98,8 @@ def working_directory() -> str:
     here = os.getcwd()
     if submitted_from := os.environ.get("STENCIL_SUBMITTED_FROM"):
         home = os.environ.get("STENCIL_SCRIPT_HOME", here)
-        if Path(here).is_relative_to(home):
+        # The node keeps it in `drivers/JOB/work`, so only `..` can have led elsewhere in `drivers`.
+        private = Path(home, "../..").resolve() if "STENCIL_OWN_FOLDER" in os.environ else home
+        if Path(here).is_relative_to(private):
             return os.path.normpath(os.path.join(submitted_from, os.path.relpath(here, home)))
     return here

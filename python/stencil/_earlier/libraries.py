@@ -1,7 +1,8 @@
-"""Recognises a library that `stencil.build` of commit 2c8e4fa made from the same sources.
+"""Recognises a library that `stencil.build` of an earlier release made from the same sources.
 
-A job's log holds libraries, and not their sources. So the sources are compiled again as that
-release did. If the machine code is the same, the job goes on with its own library.
+A job's log holds libraries, and not their sources. So the sources are compiled again as commit
+2c8e4fa did, and as later ones did up to 82057b98. If the machine code is the
+same, the job goes on with its own library.
 """
 
 import itertools
@@ -16,9 +17,14 @@ from contextlib import suppress
 from pathlib import Path
 
 from stencil import _native
+from stencil._libraries import compiling
 from stencil._libraries.compiling import INCLUDE_FOLDER
+from stencil._libraries.readings import Readings
 from stencil._shipping import files
+from stencil.errors import BadInput
 
+_MODULE = Path(__file__).with_name("fortran") / "stencil.F90"
+"""As it was up to commit 82057b98. Its bytes must not change."""
 _FLAGS = "-O3 -fPIC -fno-semantic-interposition -ffp-contract=off -fexceptions -g1"
 _UNRECORDED = "-gno-record-gcc-switches"
 _COMPILERS = {"FC": "gfortran", "CXX": "c++", "CC": "cc"}
@@ -55,14 +61,16 @@ def as_logged(job: _native.Job, kernel: str, code: bytes) -> bytes:
 
 def _has_same_sources(code: bytes, logged: bytes) -> bool:
     (_, ours), (library, theirs) = map(_native.library_files, (code, logged))
-    if ours != theirs:
+    if [it for it in ours if it[1]] != theirs:
         return False
     with tempfile.TemporaryDirectory(prefix="stencil-build-") as temporary:
         _native.private_folder(folder := Path(temporary))
         (folder / "kernels.so").write_bytes(library)
-        with suppress(OSError, subprocess.CalledProcessError):
-            _build(*_recipes[code], folder / "again")
-            return _loaded_bytes(folder / "again") == _loaded_bytes(folder)
+        for build in _build, _build_as_later:
+            with suppress(BadInput, OSError, subprocess.CalledProcessError):
+                build(*_recipes[code], again := folder / build.__name__)
+                if _loaded_bytes(again) == _loaded_bytes(folder):
+                    return True
     return False
 
 
@@ -73,10 +81,29 @@ def _loaded_bytes(folder: Path) -> bytes:
     return (folder / "loaded").read_bytes()
 
 
+class _Recipe(compiling.Recipe):
+    """That of the commits from 9819ecfa to 82057b98."""
+
+    fortran_module = _MODULE
+
+    def place(self, path: Path, link: Path, flags: Sequence[str]) -> tuple[Path, list[str]]:
+        link.mkdir()
+        shutil.copy(path, link)
+        beside = [*_linked([f"-I{path.parent}"], link)]
+        return link, [*beside, f"-I{INCLUDE_FOLDER}", *_linked([*flags], link)]
+
+    def constructor(self, flags: Sequence[str]) -> None:
+        return None
+
+
+def _build_as_later(sources: list[Path], flags: list[str], folder: Path) -> None:
+    compiling.build(sources, flags, folder, Readings(), _Recipe())
+
+
 def _build(sources: list[Path], flags: list[str], folder: Path) -> None:
     folder.mkdir()
     languages = {*map(_language, sources)}
-    sources = [INCLUDE_FOLDER / "stencil.F90"] * ("FC" in languages) + sources
+    sources = [_MODULE] * ("FC" in languages) + sources
     objects = [_compile(it, folder / str(number), flags) for number, it in enumerate(sources)]
     link = ["-shared", "-Wl,-Bsymbolic", "-o", "kernels.so", *objects, *flags]
     link += ["-lstdc++", "-lm"] if "CXX" in languages else ["-lm"]

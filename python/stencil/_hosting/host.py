@@ -10,7 +10,7 @@ import signal
 import sys
 import traceback
 from bdb import BdbQuit
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from typing import Any
 
@@ -31,7 +31,7 @@ PRINT_BYTES_MAX = 4096
 
 
 class Labelled(io.TextIOBase):
-    """Prints whole lines, each labelled with the task that printed it."""
+    """Prints whole lines, each labelled with the task that printed it. A long one is wrapped."""
 
     encoding, errors = "utf-8", "replace"  # Without these, `input` cannot use a terminal.
     place = ("", 0, 0)
@@ -48,10 +48,24 @@ class Labelled(io.TextIOBase):
         if self.is_muted:
             return len(text)
         *lines, self.unfinished = (self.unfinished + text).split("\n")
-        label = "[{}, partition {}, iteration {}] ".format(*self.place)
+        label = "[{:.500}, partition {}, iteration {}] ".format(*self.place).encode(
+            errors="replace"
+        )
         for line in lines:
-            os.write(1, (label + line).encode(errors="replace")[: PRINT_BYTES_MAX - 1] + b"\n")
+            for piece in _wrap(line.encode(errors="replace"), PRINT_BYTES_MAX - len(label) - 1):
+                os.write(1, label + piece + b"\n")
         return len(text)
+
+
+def _wrap(line: bytes, size: int) -> Iterator[bytes]:
+    """Pieces of at most `size` bytes, which split no character of UTF-8."""
+    start = 0
+    while (end := start + size) < len(line):
+        while line[end] & 0xC0 == 0x80:
+            end -= 1
+        yield line[start:end]
+        start = end
+    yield line[start:]
 
 
 def serve(host: _native.Host, printer: Labelled) -> None:

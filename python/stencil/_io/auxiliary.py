@@ -110,7 +110,8 @@ def orient(
 ) -> None:
     """Adds to `picks` what puts the `given` coordinates in the order of the `known` ones.
     The order along the `settled` axes is decided already."""
-    given = [it for it in given if len(it.dims) in (1, 2) and all(it.shape)]
+    given = [_in_degrees(it) for it in given if len(it.dims) in (1, 2) and all(it.shape)]
+    known = [it._replace(values=np.degrees(it.values)) if _is_radians(it) else it for it in known]
     _undo_roll(known, given, names, split, picks, settled)
     curved = {coordinates.geographic_kind(it.name, it.attrs) for it in given if len(it.dims) == 2}
     # The second pass refuses coordinates that call for different orders.
@@ -141,6 +142,36 @@ def orient(
             has_turned = True
         if not has_turned:
             break
+    if "longitude" not in curved:
+        for each in (it for it in given if it.dims == (it.name,) and names[it.name] in settled):
+            _join_plane(known, Landmark.of(each, names, split, picks, keep=True), picks)
+
+
+def _join_plane(known: Sequence[Landmark], line: Landmark, picks: Picks) -> None:
+    """Faces may be taken for either the eastern or the western ones. So this moves a line of
+    longitudes by a cell, if it has no known points otherwise, and then has those of a plane."""
+    if line.kind != "longitude" or not line.is_numeric or line.values.size < 3:
+        return
+    (dim,), (axis,) = line.dims, line.axes
+    alike = (it for it in known if it.kind == "longitude" and it.is_whole and it.is_numeric)
+    theirs = [(it, it.line(axis)) for it in alike if axis in it.axes]
+    tolerance = coordinates.TOLERANCE * _cell_size(line)
+    for shift in 0, 1, -1:
+        moved = np.roll(line.values, shift)
+        for it, places in (it for it in theirs if it[1].shape == moved.shape):
+            if abs(coordinates.within_half_a_turn(moved - places)).max() < tolerance:
+                if shift and len(it.axes) == 2:
+                    picks[dim] = np.roll(picks.get(dim, np.arange(moved.size)), shift)
+                return
+
+
+def _is_radians(it: Coordinate | Landmark) -> bool:
+    is_marked = str(it.attrs.get("units")).lower() in ("rad", "radian", "radians")
+    return is_marked and bool(coordinates.geographic_kind(it.name, it.attrs))
+
+
+def _in_degrees(it: Coordinate) -> Coordinate:
+    return it._replace(read=lambda at: np.degrees(it.read(at))) if _is_radians(it) else it
 
 
 def _undo_roll(
@@ -167,7 +198,21 @@ def _undo_roll(
                 start = np.argmin(abs(coordinates.within_half_a_turn(theirs - ours[0])))
                 way = direction(earlier, axis) * direction(laid, axis)
                 if way and ours.size == theirs.size:
-                    picks[dim] = (start + way * np.arange(ours.size)) % ours.size
+                    first = _exact_start([earlier, *known], axis, theirs, int(start))
+                    picks[dim] = (first + way * np.arange(ours.size)) % ours.size
+
+
+def _exact_start(known: Sequence[Landmark], axis: str, longitudes: Array, nearest: int) -> int:
+    """Two of the `longitudes` may be equally near to a staggered first point. So this prefers one
+    beside the `nearest` that lies at the very first point of any known ones."""
+    near = (nearest + np.array([0, -1, 1])) % longitudes.size
+    for it in known:
+        if it.kind == "longitude" and it.is_whole and it.is_numeric and axis in it.axes:
+            line = it.line(axis)
+            apart = abs(coordinates.within_half_a_turn(longitudes[near] - line[0]))
+            if line.size == longitudes.size and apart.min() < _CENTRED_CELLS_MAX * _cell_size(it):
+                return int(near[apart.argmin()])
+    return nearest
 
 
 def direction(landmark: Landmark, axis: str) -> int:
@@ -200,6 +245,12 @@ def off_centre(known: Sequence[Landmark], given: Sequence[Landmark]) -> Landmark
         if alike and not any(lies_on(it, each) for it in alike):
             return each
     return None
+
+
+def lies_at(places: Landmark, others: Array) -> bool:
+    """Whether latitudes or longitudes are these `others`, but for blanks, and not staggered."""
+    error = _typical(places.values - others, places.kind)
+    return error <= _CENTRED_CELLS_MAX * _cell_size(places)
 
 
 def is_reordered(name: str, dims: Sequence[str], attrs: Attributes, old: Array, new: Array) -> bool:

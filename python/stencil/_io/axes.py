@@ -7,20 +7,26 @@ from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from copy import copy
 from dataclasses import dataclass, field, replace
-from itertools import product
+from functools import partial
+from itertools import chain, product
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from stencil._io import auxiliary, orders
+from stencil._io import auxiliary, orders, own_coordinates
 from stencil._io.auxiliary import Landmark
 from stencil._io.coordinates import (
+    are_misplaced,
     match,
 )
 from stencil._io.labels import Coordinate, Labels, attrs_of
 from stencil._io.matching import KnownAxes, Match, are_transposed
+from stencil._io.own_coordinates import Found
 from stencil.errors import BadInput
 from stencil.task import Array
+
+_TABLES_MAX = 8
+"""A grid keeps the labels of so many tables for each field, besides those of its latest."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -87,11 +93,18 @@ class Axes(KnownAxes):
     twins: Callable[[], Sequence[Axes]] = tuple
     """If it was declared with no labels, those of the job's other grids of its shape. The script
     may or may not take those for its own."""
+    own: dict[str, list[Landmark]] = field(default_factory=dict)
+    """By field, the coordinates of its last labelled array."""
+    declared_dims: dict[str, set[str]] = field(default_factory=dict)
+    """By field, the axes whose coordinates the script has given it. No array replaces those."""
+    tables: dict[str, list[tuple[int, Assumption]]] = field(default_factory=dict)
+    """By field, the labels of uploaded tables, each with the job's count of launches by then. They
+    guide nothing, but what the grid learns later must not show them to be in another order."""
     _orders: dict[tuple[Any, ...], str] = field(default_factory=dict)
 
     def __getstate__(self) -> dict[str, Any]:
         # A kernel captures it if only workers see a file, and a rerun is compared by that.
-        unused = {"partners", "shared_levels", "twins", "_orders"}
+        unused = {"partners", "shared_levels", "twins", "own", "declared_dims", "tables", "_orders"}
         unused |= {name for name in ("assumed", "is_centred") if not vars(self)[name]}
         return {name: it for name, it in vars(self).items() if name not in unused}
 
@@ -156,13 +169,63 @@ class Axes(KnownAxes):
             self._check_twins(labels, own_dims, guided, what)
         return guided
 
+    def note_own(self, name: str, labels: Labels, laid: Match) -> None:
+        """Notes the coordinates that the field `name` may have in place of the grid's."""
+        names = {labels.dims[axis]: dim for dim, axis in zip(laid.dims, laid.order, strict=True)}
+        turns = {dim: it for dim, it in zip(laid.dims, laid.picks, strict=True) if it is not None}
+        own: list[Landmark] = []
+        for each in (it for it in labels.every if len(it.dims) in (1, 2) and all(it.shape)):
+            dims = {names[it] for it in each.dims}
+            known = [it for it in self.landmarks if {*it.dims} == dims]
+            if dims & self._splits.keys():
+                known = [it for it in known if it.name == each.name and it.is_whole]
+            if known and dims.isdisjoint(self.declared_dims.get(name, ())):
+                read = partial(Landmark.of, each, names, self._splits, turns)
+                own.append(own_coordinates.whole(read, [*known, *chain(*self.own.values())]))
+        self.own[name] = [it for it in own if it.is_whole]
+
+    def coordinates_of(
+        self, fields: Mapping[str, Collection[str]], lengths: Mapping[str, int]
+    ) -> Found:
+        """The `coordinates` that suit some fields together. `fields` has each one's axes."""
+        own = ((dims, self.own.get(name, ())) for name, dims in fields.items())
+        return own_coordinates.prefer(self.coordinates(lengths), own, lengths)
+
     def assume(self, assumption: Assumption) -> None:
         """Fails if its labels would transpose or flip the data, and otherwise remembers them."""
         if any(map(assumption.repeats, self.assumed)):
             return
         if why := self._with_assumed()._objection(assumption):
             raise BadInput(why)
-        self.assumed.append(assumption)
+        self._add_assumption(assumption)
+
+    def _add_assumption(self, assumption: Assumption) -> None:
+        with self.undone_on_error():
+            self.assumed.append(assumption)
+            self._check_tables(assumption.what)
+
+    def note_upload(self, name: str, table: Assumption | None, launches: int) -> None:
+        """Notes that a field is overwritten. A table that no launch has followed is forgotten."""
+        if table or name in self.tables:
+            kept = [it for it in self.tables.get(name, []) if it[0] < launches]
+            if table and not any(table.repeats(it) for _, it in kept):
+                kept = [*kept[:_TABLES_MAX], (launches, table)]
+            self.tables[name] = kept
+
+    def objection_to_table(self, table: Assumption) -> str | None:
+        """Why a table is in another order than the grid is known or assumed to be, if it is."""
+        if (known := self._with_assumed()) is not self:
+            # Only their coordinates can tell a table's unnamed axes apart.
+            known.coords |= {dim: it[0] for dim in known.dims if (it := known._known(dim))}
+        return known._objection(table) if known.dims else None
+
+    def _check_tables(self, what: str) -> None:
+        for table in (it for kept in self.tables.values() for _, it in kept):
+            if why := self.objection_to_table(table):
+                raise BadInput(
+                    f"{what} does not match {table.what}, for which {why}, or upload that by "
+                    "position with np.asarray"
+                )
 
     def fit(self, labels: Labels, what: str, is_centred: bool) -> Alignment:
         """Matches the cells of some weights to the grid, which is then bound to their places."""
@@ -173,7 +236,7 @@ class Axes(KnownAxes):
         if why := self._objection(assumption := Assumption(laid, what, (), True, is_centred)):
             raise BadInput(why)
         if not any(map(assumption.repeats, self.assumed)):
-            self.assumed.append(assumption)
+            self._add_assumption(assumption)
         return alignment
 
     def join(self, other: Axes, levels: Collection[str]) -> None:
@@ -256,6 +319,7 @@ class Axes(KnownAxes):
 
     def _check_agreement(self, what: str) -> None:
         """Fails if what the grid has just learnt from `what` belies an earlier declaration."""
+        self._check_tables(what)
         for each in self.assumed:
             if why := self._objection(each):
                 raise BadInput(f"{what} does not match {each.what}, for which {why}")
@@ -325,6 +389,13 @@ class Axes(KnownAxes):
             self.assume(Assumption(labels.rearranged(found.order, found.picks), what, own))
             order = tuple(it - self.count for it in found.order[self.count :])
             return None if found.is_in_order else Alignment((), order, found.picks[self.count :])
+        for dim, theirs in zip(dims, levels.dims, strict=False):
+            known, given = self._known(dim), levels.coords.get(theirs)
+            if known and given is not None and are_misplaced(known[0], given):
+                raise BadInput(
+                    f"`{theirs}` of {what} is {given.tolist()}, and does not match the order of "
+                    f"the target's `{dim}`, {known[0].tolist()}; give both the same coordinates"
+                )
         return None
 
     def _difference(self, other: Axes, levels: Collection[str]) -> str | None:

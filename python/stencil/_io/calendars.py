@@ -109,6 +109,13 @@ def encode_time(time: Any, attrs: cf.Attributes, what: str) -> float:
     encoding = {"units": units.partition(" since ")[0]}
     if is_duration:
         _check_length(time, what)
+        if isinstance(time, np.timedelta64) and not np.isnat(time):
+            if (unit := np.datetime_data(time.dtype))[0] == "generic" and time:
+                raise BadInput(f"{what} cannot be {time!r}, which has no unit; give it one")
+            if time.astype(np.promote_types(time.dtype, "m8[us]")).astype(time.dtype) != time:
+                # It has overflowed.
+                one = np.timedelta64(unit[1], unit[0])  # type: ignore[call-overload]
+                return float(time / one) * encode_time(one, attrs, what)
     else:
         calendar = calendar_named(str(attrs.get("calendar", "standard")), "the output's time")
         if (own := getattr(time, "calendar", None)) and own != calendar:
@@ -121,6 +128,9 @@ def encode_time(time: Any, attrs: cf.Attributes, what: str) -> float:
             # xarray counts in nanoseconds, or by way of Python's dates, and neither reaches far.
             return Clock.of(units, calendar).time(time, what)
     values = values.astype("datetime64[us]") if type(time) is date else values
+    if values.dtype.kind in "mM":
+        # xarray cannot count a finer unit than the type's own.
+        values = values.astype(np.promote_types(values.dtype, f"{values.dtype.kind}8[us]"))
     numbers, _ = cf.encode_times(values, f"{what} as {units}", dtype=np.dtype(float), **encoding)
     return float(numbers[0])
 

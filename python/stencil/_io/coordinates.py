@@ -34,6 +34,16 @@ def geographic_attrs(name: str, attrs: Attributes) -> Attributes:
     return {"standard_name": kind, "units": units, **attrs}
 
 
+def is_vertical(name: str, attrs: Attributes) -> bool:
+    """Whether a coordinate gives levels, by its CF attributes or a usual name."""
+    # These are names such as deptht, heightAboveGround, plev, nav_lev, pressure_level and z_l.
+    usual = r"(depth|height|altitude).*|.*(depth|lev|levels?)|z(_?[a-z])?|s_rho|s_w|sigma|layer"
+    names = name.lower(), str(attrs.get("standard_name"))
+    is_marked = str(attrs.get("axis")).upper() == "Z" or "positive" in attrs
+    is_pressure = str(attrs.get("units")) in _PRESSURE_UNITS
+    return is_marked or is_pressure or any(re.fullmatch(usual, it) for it in names)
+
+
 def is_text(values: Array) -> bool:
     """Whether these coordinates are names."""
     return bool(values.size) and isinstance(values.flat[0], str | bytes)
@@ -94,6 +104,35 @@ def nearest(known: Array, given: Array, is_longitude: bool) -> list[int] | None:
     if not _distance(known, given[best]) < limit:
         return permutation(known, given, is_longitude)
     return [] if best is in_order else best.tolist()
+
+
+def are_misplaced(known: Array, given: Array) -> bool:
+    """Whether levels that differ still show that position pairs them wrongly: a name is in
+    another place, or they are in other units and run the other way."""
+    if known.shape != given.shape or known.size < 2:
+        return False
+    if is_text(known) and is_text(given):
+        ours, theirs = as_text(known), as_text(given)
+        return bool((np.isin(theirs, ours) & (ours != theirs)).any())
+    if not {known.dtype.kind, given.dtype.kind} <= set("iuf"):
+        return False
+    with np.errstate(all="ignore"):
+        ours, theirs = (it / it.sum() for it in (known, given))
+    return bool(np.allclose(ours, theirs[::-1]) and not np.allclose(ours, theirs))
+
+
+def tiles_by_longitude(cells: Array, given: Array | None) -> Array | None:
+    """Where in `given` each of as many equal tiles is, if each has one of those near its middle."""
+    if given is None or cells.size < 2 or not {cells.dtype.kind, given.dtype.kind} <= set("iuf"):
+        return None
+    line = np.unwrap(cells.astype(float), period=360)
+    spacing = (line[-1] - line[0]) / (cells.size - 1)
+    from_edge = ((given - line[0]) * np.sign(spacing) + abs(spacing) / 2) % 360
+    with np.errstate(all="ignore"):
+        tiles, within = np.divmod(from_edge * given.size / (abs(spacing) * cells.size), 1)
+    # A longitude near an edge may be meant for either tile.
+    is_clear = np.array_equal(np.sort(tiles), range(given.size)) and all(abs(within - 0.5) < 0.24)
+    return np.argsort(tiles) if is_clear else None
 
 
 def _distance(known: Array, given: Array) -> float:

@@ -59,8 +59,10 @@ def describe(
     chosen: dict[str, Array] = {}
     planes: list[tuple[str, ...]] = []
     kept: dict[str, list[int] | None] = {}
+    every: dict[Axes, dict[str, Sequence[str]]] = {}
     for field in fields:
         own = field._dims_among(field.grid._axes.default_dims())
+        every.setdefault(field.grid._axes, {})[field.name] = own
         names = field._dims_among(dims) if options.dims else own
         renamed |= zip(own, names, strict=True)
         planes.append(tuple(own[axis] for axis in field._layout.split))
@@ -94,7 +96,6 @@ def describe(
         asked = options.levels if isinstance(options.levels, Mapping) else chosen or ["levels"]
         if unknown := [dim for dim in asked if dim not in chosen]:
             raise BadInput(f"no field of this output has an axis of {unknown} that is not split")
-    every = [*dict.fromkeys(field.grid._axes for field in fields)]
     given = _add_coordinates(contents, every, renamed, lengths, chosen, coords, planes)
     _assume(fields, renamed, given)
     fields[0].grid._describe_in(contents, fields)
@@ -128,7 +129,7 @@ def _assume(
 
 def _add_coordinates(
     contents: Contents,
-    every: Sequence[Axes],
+    every: Mapping[Axes, Mapping[str, Sequence[str]]],
     renamed: Mapping[str, str],
     lengths: Mapping[str, int],
     levels: Mapping[str, Array],
@@ -137,14 +138,16 @@ def _add_coordinates(
 ) -> list[Coordinate]:
     """Adds the `given` coordinates, which it returns, and all others that the grid knows.
 
-    `every` has the grid's axes, or a mesh's for each of its locations in the output.
+    `every` has the grid's axes, or a mesh's for each of its locations in the output, and with
+    those the names of each field's own.
     `renamed` has the output's name for each of the fields' axes. The rest go by those names, but
     for `planes`, which has the split axes of each field.
     """
     found: dict[str, tuple[Sequence[str], Array, cf.Attributes]]
     found = {dim: ([dim], np.arange(lengths[dim]), {}) for dim in levels}
-    axes, own_lengths = every[0], {own: lengths[dim] for own, dim in renamed.items()}
-    known = {name: it for each in every for name, it in each.coordinates(own_lengths).items()}
+    axes, own_lengths = next(iter(every)), {own: lengths[dim] for own, dim in renamed.items()}
+    suiting = (each.coordinates_of(fields, own_lengths) for each, fields in every.items())
+    known = {name: it for each in suiting for name, it in each.items()}
     for own, (own_dims, values, attrs) in known.items():
         name, dims = renamed.get(own, own), [renamed[it] for it in own_dims]
         if name in contents.fields and dims == [name]:

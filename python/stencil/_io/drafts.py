@@ -18,7 +18,7 @@ from typing import BinaryIO
 
 from stencil._io.disk import listing, sync
 from stencil._io.workspace import workspaces
-from stencil.errors import Refused
+from stencil.errors import BadInput, Refused
 
 DRAFTS = "driver-"
 """How the name of such a folder begins."""
@@ -113,3 +113,11 @@ def revoke(folder: Path) -> None:
 def taken_over(root: Path) -> Refused:
     """The error for a driver that has lost its access."""
     return Refused(f"{root} was removed, or another driver has taken it over")
+
+
+def not_whole(path: Path, record: int) -> BadInput:
+    """The error for a resume whose output lacks a part of a record from before the export."""
+    return BadInput(
+        f"{path} no longer has the exported job's record {record} in full, as if it had been "
+        "copied while that job wrote; put back a whole copy, or name a new folder"
+    )

@@ -196,7 +196,9 @@ class Source:
             # A record beyond the last is refused afterwards.
             record = min(at or 0, stored.shape[record_axis] - 1)
             labels = labels.at({stored.dims[record_axis]: record})
-        return _Layout(axes.align(labels, self._target.dims, self._what), record_axis, flat)
+        alignment = axes.align(labels, self._target.dims, self._what)
+        axes.note_own(self._field, labels, alignment)
+        return _Layout(alignment, record_axis, flat)
 
     def _flat_axes(self, stored: Stored, needed: list[str], at: int | None) -> tuple[int, ...]:
         """The axes of length one to leave out, so that the field's and the record's remain."""
@@ -216,6 +218,12 @@ class Source:
         field, what, held = self._field, self._what, np.dtype(self._dtype)
         typed = cf.decode_type(np.zeros(1, stored.dtype), stored.attrs, what)
         check_dtype(field, held, what, typed.dtype)
+        table = stored.attrs.get("stencil_numbers")
+        if table and os.path.isdir(self._path) and stored.find(table):
+            raise BadInput(
+                f"{what} has a mesh's rows part after part, as exports do; upload the array that "
+                "stencil.open_checkpoint gives"
+            )
         if held.kind != "f" and cf.is_packed(stored.attrs):
             raise BadInput(f"`{field}` holds {held}, but {what} is packed; declare floats")
 

@@ -3,16 +3,21 @@
 Each tile holds two records in fields, and a *tag* for each that says which record it is. A task
 reads only the records that its tile lacks. So the driver keeps no account of them, which a restart,
 a resume, a branch or a new tile could make wrong.
+
+A tag does not say which version of its file a record came from. So a process also reads a held
+record once, to compare it, and again whenever the driver renews the kernel.
 """
 
 from __future__ import annotations
 
 import hashlib
 import io
+import os
 import pickle
 from dataclasses import dataclass
 from functools import lru_cache
 from typing import Any, Literal, NamedTuple, TypeAlias
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
@@ -22,15 +27,19 @@ from stencil._io.axes import Alignment
 from stencil._io.layout import Layout
 from stencil._io.series import File, Series
 from stencil._io.weights import Links, Weights
+from stencil._shipping.resets import Renewable
 from stencil.errors import BadInput
 from stencil.task import Array, Task
 
 Method: TypeAlias = Literal["linear", "nearest", "previous"]
 Box: TypeAlias = tuple[slice, ...]
+Seen: TypeAlias = dict[object, tuple[int, float]]
+"""For each slot of a tile, the tag and the checksum of the record that a process last read."""
 
 _GAP_SPACINGS = 1.5
 """Months differ by less than this factor, and a missing record makes more."""
 _tiles = recent.Recent(8 * recent.BYTES_MAX)
+_seen: WeakKeyDictionary[Packed, Seen] = WeakKeyDictionary()
 
 
 @dataclass(frozen=True, eq=False)
@@ -68,7 +77,7 @@ class Timeline:
         series, times = self.series, self.series.times
         first, last = float(times[0]), float(times[-1])
         if self.period is not None and np.isfinite(time):
-            time = time if first <= time <= last else first + (time - first) % self.period
+            time = time if first <= time <= last else self._wrapped(time, self.period)
         elif not first <= time <= last:
             raise BadInput(
                 f"`{self.name}` has no value at {series.clock.show(time)}: its records run from "
@@ -81,6 +90,12 @@ class Timeline:
         if self.method == "linear" and weight:
             return [before, after], weight
         return [after if self.method == "nearest" and weight >= 0.5 else before], 0.0
+
+    def _wrapped(self, time: float, period: float) -> float:
+        """The same time in the records' own period. Rounding must not cost it a record."""
+        first = float(self.series.times[0])
+        slack = 4 * np.spacing(abs(time) + abs(first) + period) if self.method == "previous" else 0
+        return first + float(time - first + slack) % period
 
 
 class _Footprint(NamedTuple):
@@ -136,8 +151,10 @@ class Interpolator:
         self._first_tags = np.array([1 + int.from_bytes(it[:7]) for it in digests])
         """For each file, the tag of its first record. A new tile's tags are zero."""
 
-    def __call__(self, task: Task, time: float, tile: Array, tags: Array, *held: Array) -> float:
-        """Returns a checksum of what it has read, so that a replay that reads other values fails.
+    def __call__(
+        self, seen: Seen, task: Task, time: float, tile: Array, tags: Array, *held: Array
+    ) -> float:
+        """Returns a checksum of what is new to the tile, so a replay that reads other values fails.
 
         Every cell has its own tags, since a resumed job may have other tiles.
         """
@@ -145,12 +162,18 @@ class Interpolator:
         records, weight = self._timeline.around(time)
         wanted = [int(self._first_tags[file]) + at for file, at in series.places[records].tolist()]
         found = [int(it.flat[0]) if (it == it.flat[0]).all() else 0 for it in tags]
+        cells = tuple((it.start, it.stop) for it in task.index)
         for record, tag in zip(records, wanted, strict=True):
-            if tag not in found:
-                slot = int(found[0] in wanted)
-                held[slot][...] = self._read(*series.locate(record), task)
-                tags[slot] = found[slot] = tag
-                checksum += _native.checksum(held[slot].tobytes(), task.partition)
+            is_held, (file, at) = tag in found, series.locate(record)
+            slot = found.index(tag) if is_held else int(found[0] in wanted)
+            before = (tag, _checksum(held[slot], task)) if is_held else None
+            if is_held and (seen.get((cells, slot)) == before or _is_gone(file.path)):
+                continue
+            held[slot][...] = self._read(file, at, task)
+            tags[slot] = found[slot] = tag
+            after = seen[cells, slot] = tag, _checksum(held[slot], task)
+            if after != before:
+                checksum += after[1]
                 file, at = series.locate((record + 1) % series.times.size)
                 file.read_ahead(at)
         first, last = held[found.index(wanted[0])], held[found.index(wanted[-1])]
@@ -171,7 +194,7 @@ class Interpolator:
         return np.where(np.isnan(items), self._fill, items)
 
 
-class Packed:
+class Packed(Renewable):
     """An `Interpolator` as bytes. All that a kernel captures is checked for changes at each launch
     and after each task, which would take longer with every file. Bytes cannot change."""
 
@@ -184,13 +207,26 @@ class Packed:
         self._pickled = buffer.getvalue()
 
     def __call__(self, *arguments: Any) -> float:
-        return _unpacked(self._pickled)(*arguments)
+        return _unpacked(self._pickled)(_seen.setdefault(self, {}), *arguments)
 
 
 @lru_cache(256)
 def _unpacked(pickled: bytes) -> Interpolator:
     interpolator: Interpolator = pickle.loads(pickled)
     return interpolator
+
+
+def _checksum(record: Array, task: Task) -> float:
+    return _native.checksum(record.tobytes(), task.partition)
+
+
+def _is_gone(path: str) -> bool:
+    """A file may be deleted once its records are held, so asking is no use of it."""
+    was_paused = _native.Host.pause_notes(True)
+    try:
+        return not os.path.exists(path)
+    finally:
+        _native.Host.pause_notes(was_paused)
 
 
 def _plain(alignment: Alignment) -> object:

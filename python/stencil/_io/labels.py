@@ -11,6 +11,9 @@ import numpy as np
 from stencil._io.cf import Attributes, without_packed_limits
 from stencil.task import Array
 
+OF_A_NEIGHBOUR = " (of another variable)"
+"""Ends the name of a coordinate that shows how an array runs, but not where its points are."""
+
 
 class Coordinate(NamedTuple):
     """A coordinate along any of an array's axes. It may be large, so it is read only on demand."""

@@ -193,6 +193,9 @@ class Export(NamedTuple):
     """Whether the resumed job has committed no iteration of its own."""
     notes: Mapping[str, Note] = {}
     """By the ids of its outputs. Those of commit 9819ecfa and earlier have none."""
+    ancestors: Mapping[str, int] = {}
+    """The jobs that its own descends from, each with the iteration at which its first run was left.
+    They are looked up only for `overwrite`."""
 
     @property
     def outputs(self) -> dict[str, str]:

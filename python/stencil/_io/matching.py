@@ -21,8 +21,9 @@ from stencil._io.coordinates import (
     nearest,
     permutation,
     runs_down,
+    tiles_by_longitude,
 )
-from stencil._io.labels import Coordinate, Labels
+from stencil._io.labels import OF_A_NEIGHBOUR, Coordinate, Labels
 from stencil.errors import BadInput
 from stencil.task import Array
 
@@ -170,7 +171,11 @@ class KnownAxes:
         order = self._order(self.dims, labels, "the mask")
         array = array.transpose(order)
         for axis, dim in enumerate(self.dims):
-            if self._is_reordered(dim, labels.coords.get(labels.dims[order[axis]])):
+            given, known = labels.coords.get(labels.dims[order[axis]]), self._known(dim)
+            is_round = given is not None and known and self._is_longitude(dim)
+            if is_round and (picks := tiles_by_longitude(known[0], given)) is not None:
+                array = array.take(picks, axis)
+            elif self._is_reordered(dim, given):
                 array = np.flip(array, axis)
         return array
 
@@ -211,7 +216,7 @@ class KnownAxes:
             if np.shape(self.coords.get(dim, ())) == (length,) and length
         }
         labelled = {*found}
-        for it in self.landmarks:
+        for it in (it for it in self.landmarks if not it.name.endswith(OF_A_NEIGHBOUR)):
             fits = it.is_whole and it.shape == tuple(map(lengths.get, it.dims))
             if fits and it.name not in lengths and (it.is_auxiliary or it.dims[0] not in labelled):
                 found.setdefault(it.name, (it.dims, it.values, it.attrs))
@@ -359,8 +364,16 @@ class KnownAxes:
         is_longitude = self._is_longitude(ours)
         # Levels may be counted upwards or downwards from the surface.
         measure = np.asarray if is_split else as_depths
+        namesake = self.seen.get((ours, theirs, given.size))
         if ours == theirs and own is not None and not may_stagger:
             picks = permutation(own, given, is_longitude)
+        elif is_split and namesake is not None and not may_stagger:
+            # It may be staggered from an earlier array of its name, but not a whole cell away.
+            if (picks := permutation(known[0], given, is_longitude)) is None:
+                picks = nearest(namesake, given, is_longitude)
+                laid = given[picks] if picks else given
+                if nearest(known[0], laid, is_longitude) != []:
+                    picks = None
         else:
             found = (permutation(measure(each), measure(given)) for each in known)
             picks = next((it for it in found if it is not None), None)
@@ -368,11 +381,11 @@ class KnownAxes:
                 picks = nearest(measure(known[0]), measure(given), is_longitude)
         if picks is not None:
             return np.array(picks) if picks else None
-        if not is_split and (own is None or (is_relabelled and ours != theirs)):
-            # No label comes from these levels, so it is enough that arrays run the same way.
-            earlier = self.seen.get((ours, theirs, given.size))
-            if self._runs_alike(ours, given, attrs, earlier, given if is_relabelled else known[0]):
-                return None
+        # Each field is labelled with its own levels, so they need only run the same way.
+        may_differ = not is_split and (own is None or (is_relabelled and ours != theirs))
+        first = given if is_relabelled else known[0]
+        if may_differ and self._runs_alike(ours, given, attrs, namesake, first):
+            return None
         raise BadInput(
             f"`{theirs}` of {what} runs from {given[0]} to {given[-1]}, and does not match the "
             f"grid's `{ours}`, from {known[0][0]} to {known[0][-1]}"

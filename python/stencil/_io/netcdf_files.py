@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
 from stencil._io.disk import listing, read_file, sync
-from stencil._io.drafts import Drafts, taken_over
+from stencil._io.drafts import Drafts, not_whole, taken_over
 from stencil._io.netcdf import COUNT, Piece, Template
 from stencil.errors import BadInput
 
@@ -23,6 +23,8 @@ _OPEN = Path("open")
 """A file in the workspace. While a driver has a file open to change it, this says which."""
 CUTTING = "cutting"
 """Another. While it exists, the files may still show records that the manifest has withdrawn."""
+_REFILL = "refill-"
+"""Begins the name of another, in which a file that is gone or cut short is made again."""
 _DIGEST_BYTES, _DIGESTS_IN_A_FILE = 16, 1024
 """Each record has a digest, which tells what it holds once its file is moved or compressed."""
 _COPY_BYTES = 16 << 20
@@ -118,6 +120,15 @@ class Index:
                 return self._path(file), int.from_bytes(os.pread(opened.fileno(), 8, at))
         return None
 
+    def check_whole(self, records: int) -> None:
+        """Fails if a file is cut short within so many records. A complete one may have been moved
+        away or compressed."""
+        for file in self._files:
+            if (end := self._end_of(file, self._path(file))) is not None:
+                end = max(end, self._end_of(file, self._refill(file)) or 0)
+                if end < min(records, self._next_after(file, records)):
+                    raise not_whole(self._pattern.file(file.date), end)
+
     def check_cut(self, records: int) -> None:
         """Fails unless the output can be cut back to so many records."""
         if (file := self._holder(records)).first < records:
@@ -159,14 +170,33 @@ class Index:
         hidden = self._hidden(file)
         return hidden if hidden.exists() else self._pattern.file(file.date)
 
-    def _offset(self, file: _File, record: int) -> int | None:
-        """Where a record begins, if the file is as it was written and has all those before it."""
-        with suppress(FileNotFoundError), open(self._path(file), "rb") as opened:
+    def _refill(self, file: _File) -> Path:
+        return self._workspace / f"{_REFILL}{file.first}"
+
+    def _next_after(self, file: _File, records: int) -> int:
+        """The first record beyond a file, if the last one ends with so many `records`."""
+        at = bisect_right(self._files, file.first, key=lambda it: it.first)
+        return self._files[at].first if at < len(self._files) else records
+
+    def _extent(self, path: Path) -> tuple[int, int] | None:
+        """The length of a file's header and its count of whole records, if this output wrote it."""
+        with suppress(FileNotFoundError), open(path, "rb") as opened:
             for digest, length in reversed(self._headers.items()):
                 if _digest(os.pread(opened.fileno(), min(length, _HASHED_BYTES), 0)) == digest:
-                    offset = length + (record - file.first) * self._template.record_bytes
-                    return offset if offset <= os.fstat(opened.fileno()).st_size else None
+                    size = os.fstat(opened.fileno()).st_size
+                    return length, (size - length) // self._template.record_bytes
         return None
+
+    def _end_of(self, file: _File, path: Path) -> int | None:
+        """The first record that a file's version at `path` lacks, if this output wrote that."""
+        return file.first + max(extent[1], 0) if (extent := self._extent(path)) else None
+
+    def _offset(self, file: _File, record: int) -> int | None:
+        """Where a record begins, if the file is as it was written and has all those before it."""
+        extent, count = self._extent(self._path(file)), record - file.first
+        if extent is None or extent[1] < count:
+            return None
+        return extent[0] + count * self._template.record_bytes
 
     def _require(self, file: _File, record: int) -> int:
         if (offset := self._offset(file, record)) is None:
@@ -218,6 +248,53 @@ class Files(Index):
             key, digests, span = self._digests(record)
             digests[span] = _digest_record(_written(changed, len(header) + size, pieces))
         self._drafts.write(key, bytes(digests[: span.stop]))
+
+    def refill(self, record: int, pieces: Iterable[Piece], shown: int) -> None:
+        """Writes one of the `shown` records again, if its file is gone or ends before it.
+
+        The file appears only once it is whole, since the user may archive any but the last.
+        """
+        file, size = self._holder(record), self._template.record_bytes
+        if not self._lacks(file, record + 1):
+            return
+        draft, path = self._refill(file), self._path(file)
+        if record == file.first:
+            self._save(self._files)
+            self._drafts.write(str(draft), self._template.header)
+        elif (self._end_of(file, draft) or 0) < record and (end := self._offset(file, record)):
+            self._copy(path, b"", 0, end, to=draft)
+        if (extent := self._extent(draft)) is None or file.first + extent[1] < record:
+            return  # Its earlier records are from before the export.
+        start = extent[0] + (record - file.first) * size
+        with open(self._drafts.fenced(draft), "r+b") as opened:
+            opened.truncate(start + size)
+            _digest_record(_written(opened, start, pieces))
+        sync(draft)
+        if record + 1 == self._next_after(file, shown):
+            self._end_refill(file, record + 1)
+
+    def end_refills(self, records: int) -> None:
+        """Call it before the output is cut back to so many records."""
+        self._end_refill(self._holder(records), records)
+        for name in (it for it in listing(self._workspace) if it.startswith(_REFILL)):
+            self._drafts.fenced(Path(name)).unlink()
+
+    def _lacks(self, file: _File, records: int) -> bool:
+        """Whether a file is gone, or ends before so many records. A compressed one is whole."""
+        end = self._end_of(file, path := self._path(file))
+        return not os.path.lexists(path) if end is None else end < records
+
+    def _end_refill(self, file: _File, records: int) -> None:
+        draft, count = self._drafts.fenced(self._refill(file)), records - file.first
+        extent = self._extent(draft)
+        if extent and 0 < count <= extent[1] and self._lacks(file, records):
+            with open(draft, "r+b") as opened:
+                os.pwrite(opened.fileno(), count.to_bytes(8), COUNT.start)
+                opened.truncate(extent[0] + count * self._template.record_bytes)
+            sync(draft)
+            draft.replace(self._path(file))
+            sync(self._pattern.path.parent)
+            self._renewed = -1
 
     def show(self, records: int) -> None:
         """Has readers see so many records. If this driver dies, the next one's call finishes it."""
@@ -279,9 +356,11 @@ class Files(Index):
             os.fsync(opened.fileno())
         mark.unlink()
 
-    def _copy(self, path: Path, header: bytes, start: int, end: int) -> None:
-        """Replaces a file by a new one, which has `header` and then some of its bytes."""
-        with open(path, "rb") as old, self._drafts.replacing(path) as new:
+    def _copy(
+        self, path: Path, header: bytes, start: int, end: int, to: Path | None = None
+    ) -> None:
+        """Replaces a file, or `to`, by a new one that has `header` and then some of its bytes."""
+        with open(path, "rb") as old, self._drafts.replacing(to or path) as new:
             new.write(header)
             old.seek(start)
             for at in range(start, end, _COPY_BYTES):

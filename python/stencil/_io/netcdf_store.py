@@ -77,8 +77,11 @@ class NetcdfStore(Store):
     def _is_in_place(self, record: int, found: Record) -> bool:
         return not found.times and self._files.has(record, self._pieces(record, found))
 
-    def _is_whole(self, record: int) -> bool:
-        return True  # A complete file may have been moved away.
+    def _check_files(self, records: int) -> None:
+        Index(self._pattern, self._template, self.workspace).check_whole(records)
+
+    def _mend(self, record: int, found: Record) -> None:
+        self._files.refill(record, self._pieces(record, found), self.manifest.shown)
 
     def _check_comparable(self, record: int) -> None:
         self._files.check_comparable(record)
@@ -88,6 +91,7 @@ class NetcdfStore(Store):
         self._files.append(record, self._date(record), self._pieces(record, found))
 
     def _withdraw(self, records: int) -> None:
+        self._files.end_refills(records)
         self._files.check_cut(records)
         super()._withdraw(records)
 

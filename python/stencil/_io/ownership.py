@@ -78,6 +78,11 @@ class Claim:
                 stored = Contents.read(self._root, group, own.arrays)
                 meaning.check_same(self._root, stored, self._contents)
             self.manifest = own
+        elif found and self._has_irreplaceable_records(found):
+            raise BadInput(
+                f"{self._root} holds this run's records from before the export, but the exported "
+                "job no longer wrote there; name a new folder, or move that one away"
+            )
         elif is_foreign and newcomer.overwrite and self._may_replace(found):
             self.manifest, self.is_replacing = newcomer.new_manifest(), True
         elif is_foreign and (newcomer.is_repeated or not self._may_replace(found)):
@@ -105,6 +110,21 @@ class Claim:
                     "move it, or choose another folder"
                 )
         return root
+
+    def _has_irreplaceable_records(self, found: Manifest) -> bool:
+        """Whether an earlier resume has dropped this output, so that nothing writes it again."""
+        newcomer, export = self._newcomer, self._newcomer.export
+        if not export:
+            return False
+        left_at = [it for job, it in export.ancestors.items() if job in found.jobs]
+        if not (left_at or newcomer.is_related(found)):
+            return False
+        # An ancestor may have gone on after the export that this run began from. But a retry also
+        # ends a run, so that alone does not give up an output which the set-up declares.
+        is_new_here = not (newcomer.is_related(found) or newcomer.skips_set_up)
+        if is_new_here and self._follows(found, export._replace(iteration=max(left_at))):
+            return False
+        return not self._follows(found, export)
 
     def _may_replace(self, found: Manifest | None) -> bool:
         """Whether `overwrite` applies to another job's store. It does not if that has taken the

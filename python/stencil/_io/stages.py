@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +15,7 @@ from stencil._io.manifest import Manifest
 from stencil._io.ownership import Staged
 from stencil._io.tiling import Numberings, Tiling
 from stencil._io.variables import Variable
-from stencil.errors import BadInput
+from stencil.errors import BadInput, Error
 from stencil.task import Array
 
 _CRC_BYTES = 4
@@ -69,6 +70,17 @@ def parts(folder: Path, name: str) -> Iterator[tuple[int, Array]]:
         if count:
             yield partition, np.frombuffer(ahead[:count], np.uint8)
             del ahead[:count]
+
+
+def ancestors(export: Path) -> dict[str, int]:
+    """The runs that led to this export, each with the iteration at which the next one left it.
+
+    A job's first run has that job's identity.
+    """
+    with suppress(Error, OSError):
+        ids = (it for it in _description(export).get("ancestors", ()) if "random" in it["run"])
+        return {f"{it['run']['random']:016x}": it["iteration"] for it in ids}
+    return {}
 
 
 def _description(folder: Path) -> Any:

@@ -25,7 +25,7 @@ import numpy as np
 from stencil._io.calendars import unit_of
 from stencil._io.contents import TIME_CHUNK, Contents, encode
 from stencil._io.disk import listing, read_file, sync, sync_ancestors
-from stencil._io.drafts import DRAFTS, Drafts, all_drafts, revoke, taken_over
+from stencil._io.drafts import DRAFTS, Drafts, all_drafts, not_whole, revoke, taken_over
 from stencil._io.manifest import (
     ATTRIBUTE,
     UNNAMED,
@@ -208,19 +208,14 @@ class Store:
         """Fails if one of the first records that are shown lacks a file, as in a copy that was made
         while the store grew. Readers would take that for missing values."""
         with self._explained():
-            for record in range(min(records, self.manifest.shown)):
-                if not self._is_whole(record):
-                    raise BadInput(
-                        f"{self._root} no longer has the exported job's record {record} in full, "
-                        "as if it had been copied while that job wrote; put back a whole copy, or "
-                        "name a new folder"
-                    )
+            self._check_files(min(records, self.manifest.shown))
 
-    def _is_whole(self, record: int) -> bool:
-        count = self.manifest.shard_count(record)
-        return len(self._in_place(record)) >= (
-            len(self._contents.fields) if count is None else count
-        )
+    def _check_files(self, records: int) -> None:
+        for record in range(records):
+            count = self.manifest.shard_count(record)
+            count = len(self._contents.fields) if count is None else count
+            if len(self._in_place(record)) < count:
+                raise not_whole(self._root, record)
 
     def begin_at(self, record: int) -> None:
         """Call it before this driver's first launch that may write a record, which is this one."""
@@ -410,6 +405,9 @@ class Store:
     def _check_comparable(self, record: int) -> None:
         """Fails if a shown record may only seem to differ, since nothing tells what it holds."""
 
+    def _mend(self, record: int, found: Record) -> None:
+        """Writes a shown record again, if it is known to be the same but its file is gone."""
+
     def _adopt(self, record: int, author: Author) -> int:
         """Moves a record's files into place. If this driver dies, the next moves the rest.
 
@@ -422,6 +420,7 @@ class Store:
             if not all(file.exists() for file in found.shards.values()):
                 raise self._missing(record)
             if self._is_in_place(record, found):
+                self._mend(record, found)
                 return len(found.shards)
             if not found.times:
                 self._check_comparable(record)

@@ -18,13 +18,17 @@ from stencil.errors import BadInput
 _REMEDY = "or go by position with np.asarray"
 
 
-def check_order(axes: Axes, values: Any, dims: tuple[str, ...], what: str) -> None:
-    """Fails if a table is flipped or transposed against the coordinates that the grid has."""
-    if not _is_table(values) or not axes.dims or values.ndim < axes.count:
-        return
-    labels = _labels(values)
-    if labels and labels.coords and (why := axes._objection(Assumption(labels, what, dims))):
+def check_order(axes: Axes, values: Any, dims: tuple[str, ...], what: str) -> Assumption | None:
+    """Fails if a table is flipped or transposed against the coordinates that the grid has.
+
+    Returns its labels, if it has any, for the coordinates that the grid may learn later.
+    """
+    labels = _labels(values) if _is_table(values) and values.ndim >= axes.count else None
+    if not labels or not labels.coords:
+        return None
+    if why := axes.objection_to_table(table := Assumption(labels, what, dims)):
         raise BadInput(f"{what} does not match: {why}, {_REMEDY}")
+    return table
 
 
 def rows(pieces: Any, partitions: list[int], name: str) -> Any:

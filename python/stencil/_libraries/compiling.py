@@ -1,7 +1,7 @@
 """Compiles source files into a library, and caches the object files.
 
 The library's bytes must not depend on where its sources lie, since a driver that is run again, even
-on another machine, must ship the same code. So each file is compiled as a copy in a temporary
+on another machine, must ship the same code. So each file is compiled through a link to its
 folder, and no folder's name is left in the debugging data or in the messages of assertions.
 
 An object file is cached under a digest of the commands that its compiler would run, and of every
@@ -28,7 +28,7 @@ from pathlib import Path
 from stencil import _native
 from stencil._capture.platform import processor_flags
 from stencil._io import disk
-from stencil._libraries import assembly
+from stencil._libraries import assembly, fortran_options
 from stencil._libraries.readings import Readings
 from stencil.errors import BadInput
 
@@ -53,6 +53,7 @@ _OWN_DEFINITION = re.compile(
     r"\b((?:copysign|fmin|fmax)f?)\s*\("
     r"(?:\s*(?:const )?(?:double|float) +(?!__)\w+\s*[,)]){2}[\w\s()]*\{"
 )
+_HEADER_OPTIONS = "-I", "-iquote", "-isystem", "-idirafter"
 _COMPILERS = {"CC": "cc", "CXX": "c++", "FC": "gfortran"}
 _LANGUAGES = {".c": "CC", ".cc": "CXX", ".cpp": "CXX", ".f": "FC", ".f90": "FC"}
 _NOT_CACHED = re.compile(
@@ -63,17 +64,45 @@ _KEPT_S = 30 * 86400
 """How long an object file stays in the cache without being used."""
 
 
+class Recipe:
+    """The choices in which releases have differed, and which show in a library's bytes."""
+
+    fortran_module = INCLUDE_FOLDER / "stencil.F90"
+
+    def place(self, path: Path, link: Path, flags: Sequence[str]) -> tuple[Path, list[str]]:
+        """Puts the source `path` in `link`. Returns a folder for its other files, and its flags."""
+        link.symlink_to(path.parent)
+        (own_folder := link.with_name(f"{link.name}_")).mkdir()
+        source, flags = f"{link.name}/{path.name}", [*_anchored(flags)]
+        options = [f"-ffile-prefix-map={link.name}/=./", f"-ffile-prefix-map={source}={source}"]
+        options += [f"-I{INCLUDE_FOLDER}", *_linked(flags, own_folder)]
+        return own_folder, options + _last_resort(path, Path(link.name), flags)
+
+    def constructor(self, flags: Sequence[str]) -> str | None:
+        """The C source that passes `flags` on to Fortran's run-time library, if any must be."""
+        return fortran_options.constructor([*_compiler("FC"), *flags])
+
+
 def build(
-    sources: list[Path], flags: Sequence[str], folder: Path, readings: Readings
+    sources: list[Path],
+    flags: Sequence[str],
+    folder: Path,
+    readings: Readings,
+    recipe: Recipe | None = None,
 ) -> tuple[Path, list[Path]]:
     """Builds a library in the new `folder`. Returns its path, and those of its object files."""
     folder.mkdir()
-    languages = {_language(source) for source in sources}
+    languages, recipe = {_language(source) for source in sources}, recipe or Recipe()
     if "FC" in languages:
-        sources = [INCLUDE_FOLDER / "stencil.F90", *sources]
+        sources = [recipe.fortran_module, *sources]
     objects = [
-        _compile(it, folder / str(number), flags, readings) for number, it in enumerate(sources)
+        _compile(it, folder / str(number), flags, readings, recipe)
+        for number, it in enumerate(sources)
     ]
+    if "FC" in languages and (text := recipe.constructor(flags)):
+        (folder / "options.c").write_text(text)
+        _run("CC", ["-fPIC", "-c", "options.c"], folder)
+        objects.append("options.o")
     linker = next(each for each in ("FC", "CXX", "CC") if each in languages)
     runtimes = ["-lstdc++", "-lm"] if "CXX" in languages else ["-lm"]
     # Symbolic, so that a kernel's helper called `step` is not the C library's.
@@ -97,7 +126,8 @@ def plans(sources: list[Path], flags: Sequence[str], folder: Path) -> Iterator[s
 
 def preprocess(source: Path, flags: Sequence[str], folder: Path) -> str:
     """A C or C++ file as its compiler sees it."""
-    options = [*_FLAGS, f"-I{source.parent}", f"-I{INCLUDE_FOLDER}", *flags]
+    flags = [*_anchored(flags)]
+    options = [*_FLAGS, f"-I{INCLUDE_FOLDER}", *flags, *_last_resort(source, source.parent, flags)]
     return _run(_language(source), [*options, "-E", "-P", str(source)], folder).stdout
 
 
@@ -126,32 +156,33 @@ def _language(path: Path) -> str:
     return _LANGUAGES[path.suffix.lower()]
 
 
-def _compile(path: Path, own_folder: Path, flags: Sequence[str], readings: Readings) -> str:
+def _compile(
+    path: Path, link: Path, flags: Sequence[str], readings: Readings, recipe: Recipe
+) -> str:
     """Makes the object file of `path`, and returns its name as the linker needs it."""
-    own_folder.mkdir()
+    own_folder, placed = recipe.place(path, link, flags)
     readings.note(path)
-    shutil.copy(path, own_folder)
-    language, source, folder = _language(path), f"{own_folder.name}/{path.name}", own_folder.parent
+    language, source, folder = _language(path), f"{link.name}/{path.name}", link.parent
     # Fortran would otherwise keep large local arrays in static memory, where writes cause audits.
     options = [*_FLAGS, *_LINE_NUMBERS]
     options += ["-frecursive", *_scalar_maths(source, folder)] if language == "FC" else []
     options += [_RENAMES_THREAD_NUMBERS] if "-fopenmp" in flags and language != "FC" else []
     options += [f"-frandom-seed={source}", f"-ffile-prefix-map={INCLUDE_FOLDER}=."]
-    options += [*_linked([f"-I{path.parent}"], own_folder), f"-I{INCLUDE_FOLDER}"]
-    options += _linked(flags, own_folder)
+    options += placed
     plan = _run(language, [*options, "-###", "-S", source], folder).stderr
     is_exact = os.uname().machine == "x86_64" and _GCC.search(plan) and not _LOOSE.search(plan)
     options += _EXACT_HEADERS if is_exact and language != "FC" else []
-    made, cached = folder / f"{source}.o", None
+    name = f"{own_folder.name}/{path.name}.o"
+    made, cached = folder / name, None
     # The file is compiled if it is not in the cache, or if the cache cannot be used.
     with suppress(BadInput, OSError, RuntimeError, ValueError):
-        digest = _digest(language, source, options, folder, readings)
+        digest = _digest(language, source, options, own_folder, readings)
         cached = _cache() / digest
         checksum, _, code = cached.read_bytes().partition(b"\n")
         if checksum == _checksum(code):
             made.write_bytes(code)
             os.utime(cached)
-            return f"{source}.o"
+            return name
     options.append(_unnamed(folder))
     given = [source]
     if is_exact and language == "FC":
@@ -161,12 +192,21 @@ def _compile(path: Path, own_folder: Path, flags: Sequence[str], readings: Readi
         options += ["-DSTENCIL_CANNOT_INLINE"] if _OWN_PROCESSOR.search(text) else []
         options += ["-include", "stencil_builtins.h"] if _BUILT_IN.search(text) else []
         options += [f"-DSTENCIL_OWN_{name}" for name in _OWN_DEFINITION.findall(text)]
-    _run(language, [*options, "-c", *given, "-o", f"{source}.o"], folder)
+    _run(language, [*options, "-c", *given, "-o", name], folder)
     with suppress(OSError):
         if cached and not readings.edited():
             code, draft = made.read_bytes(), cached.with_suffix(f".{secrets.token_hex(8)}")
             disk.replace_file(cached, _checksum(code) + b"\n" + code, draft)
-    return f"{source}.o"
+    return name
+
+
+def _last_resort(source: Path, folder: Path, flags: Sequence[str]) -> list[str]:
+    """Flags that find a header in the `folder` of `source`, if it is nowhere else."""
+    if is_fortran(source):
+        return [f"-I{folder}"]
+    # GCC would drop the same folder from its earlier place.
+    named = (os.path.realpath(it.removeprefix("-I")) for it in flags if it.startswith(("-I/", "/")))
+    return [] if os.path.realpath(source.parent) in named else ["-idirafter", str(folder)]
 
 
 def _checksum(code: bytes) -> bytes:
@@ -191,12 +231,25 @@ def _reproducible_fortran(plan: str, source: str, options: list[str], folder: Pa
     return ["-x", "assembler", str(code)]
 
 
+def _anchored(flags: Sequence[str]) -> Iterator[str]:
+    """`flags`, with absolute paths of headers, since the compiler runs in another folder."""
+    for before, flag in itertools.pairwise(("", *flags)):
+        option = next((it for it in _HEADER_OPTIONS if flag.startswith(it)), "")
+        folder = flag.removeprefix(option)
+        is_folder = (option or before in _HEADER_OPTIONS) and os.path.isdir(folder)
+        is_file = before == "-include" and os.path.isfile(flag)
+        yield option + os.path.join(os.getcwd(), folder) if is_folder or is_file else flag
+
+
 def _linked(flags: Sequence[str], own_folder: Path) -> Iterator[str]:
     """`flags`, with links in place of the folders of headers, whose paths Fortran would keep."""
     for before, flag in itertools.pairwise(("", *flags)):
         option = "" if before == "-I" else "-I"
-        if flag.startswith(f"{option}/"):
-            link = f"{own_folder.name}/_{len(os.listdir(own_folder))}"
+        link = f"{own_folder.name}/_{len(os.listdir(own_folder))}"
+        if before == "-include" and flag.startswith("/"):
+            (own_folder.parent / link).symlink_to(Path(flag).parent)
+            yield from (f"{link}/{Path(flag).name}", f"-ffile-prefix-map={link}=.")
+        elif flag.startswith(f"{option}/"):
             (own_folder.parent / link).symlink_to(flag.removeprefix(option))
             yield from (option + link, f"-ffile-prefix-map={link}=.")
         else:
@@ -204,19 +257,22 @@ def _linked(flags: Sequence[str], own_folder: Path) -> Iterator[str]:
 
 
 def _digest(
-    language: str, source: str, options: list[str], folder: Path, readings: Readings
+    language: str, source: str, options: list[str], own_folder: Path, readings: Readings
 ) -> str:
     """A digest of all on which the object file of `source` depends."""
+    folder = own_folder.parent
     # A wrapper or a file of options may add to the command. `-save-temps` avoids random names.
     plan = _run(language, [*options, "-###", "-save-temps", source], folder).stderr
     plan = plan.replace(str(folder.resolve()), ".")
-    scanned, listing = Path(source), folder / f"{source}.listed"
+    scanned, listing = Path(source), own_folder / "listed"
+    beside = []
     if scanned.suffix in (".f", ".f90") and not re.search(r"[ '\"]-cpp\b", plan):
         # Only the preprocessor lists files, and it could change this one. It leaves Fortran's own
         # `include` lines to the compiler.
-        scanned = scanned.with_name("_scan" + scanned.suffix.upper())
+        beside = [f"-I{scanned.parent}"]
+        scanned = Path(own_folder.name, "_scan" + scanned.suffix.upper())
         (folder / scanned).write_text(f'      include "{Path(source).name}"\n')
-    _run(language, [*options, "-M", "-MF", str(listing), str(scanned)], folder)
+    _run(language, [*beside, *options, "-M", "-MF", str(listing), str(scanned)], folder)
     rule = listing.read_text().replace("\\\n", " ").partition("\n")[0]
     names = shlex.split(rule.partition(": ")[2])
     for path in (folder / name for name in names):

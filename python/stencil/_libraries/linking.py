@@ -11,14 +11,13 @@ from stencil.errors import BadInput
 _SHIPPED_BYTES_MAX = 32 << 20
 """Shipped code must fit in one entry of the controllers' log."""
 
-SYSTEM_FOLDERS = ("/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/")
-_RUNTIMES = re.compile(
-    r"(ld-linux.*|lib(c|m|mvec|dl|rt|util|pthread|gcc_s|stdc\+\+|c\+\+(abi)?|[gi]?omp5?))\.so.*"
+_INSTALLED = dict(
+    re.findall(r"^(\w+) = (.*)", Path(__file__).with_name("installed.txt").read_text(), re.M)
 )
-"""A process can hold only one of each of these. The maths functions are compared one by one."""
+SYSTEM_FOLDERS = tuple(_INSTALLED["system"].split("|"))
+_RUNTIMES = re.compile(_INSTALLED["runtimes"])
+_VENDORS = re.compile(_INSTALLED["vendors"])
 _FORTRAN_RUNTIMES = re.compile(r"lib(gfortran|quadmath)\.so.*")
-_VENDORS = re.compile(r"lib(\w*blas|lapack|mkl|blis|mpi|cu(da|blas|fft)).*\.so.*")
-"""These load more files from beside themselves, or start threads, so a copy would not do."""
 _LINE = re.compile(r"\s*(?:(\S+) => )?(not found|/.*?)(?: \(0x\w+\))?")
 
 
@@ -26,19 +25,22 @@ def dependencies(library: Path, search: Sequence[str]) -> tuple[dict[str, bytes]
     """The contents of the libraries to ship, and the paths of those to compare, by name.
 
     The user's own are shipped, the smallest first, for as long as they fit. The rest must be
-    installed on every machine in the version that this one has.
+    installed on every machine in the version that this one has. Those of the user's have empty
+    contents too, which tells each machine to copy its own file for each core.
     """
     shipped, compared, room = {}, {}, _SHIPPED_BYTES_MAX - library.stat().st_size
     found = _resolve(library, search)
     for name in sorted(found, key=lambda name: (found[name].stat().st_size, name)):
         path, is_system = found[name], str(found[name].resolve()).startswith(SYSTEM_FOLDERS)
-        if is_runtime(name) or (is_system and _FORTRAN_RUNTIMES.fullmatch(name)):
+        if is_runtime(name) or (is_system and is_fortran_runtime(name)):
             continue
-        if not (is_system or _VENDORS.fullmatch(name)) and path.stat().st_size <= room:
+        is_own = not (is_system or _VENDORS.fullmatch(name))
+        if is_own and path.stat().st_size <= room:
             shipped[name] = path.read_bytes()
             room -= len(shipped[name])
         else:
             compared[name] = str(path)
+            shipped |= {name: b""} if is_own else {}
     return shipped, compared
 
 
@@ -55,6 +57,10 @@ def to_ship(
 
 def is_runtime(name: str) -> bool:
     return bool(_RUNTIMES.fullmatch(Path(name).name))
+
+
+def is_fortran_runtime(name: str) -> bool:
+    return bool(_FORTRAN_RUNTIMES.fullmatch(name))
 
 
 def _resolve(library: Path, search: Sequence[str]) -> dict[str, Path]:

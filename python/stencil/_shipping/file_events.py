@@ -71,6 +71,11 @@ def is_creation(event: str, details: tuple[Any, ...]) -> bool:
     return event == _CREATE or (event == _OPEN and details[1:] == ("w",))
 
 
+def keeps_contents(event: str, details: tuple[Any, ...]) -> bool:
+    """Whether it opens a file that must exist, and does not empty it."""
+    return event == "open" and not details[2] & (os.O_TRUNC | os.O_CREAT)
+
+
 def _opening(flags: int) -> list[Access]:
     if not flags & (os.O_ACCMODE | os.O_CREAT):
         return ["read"]

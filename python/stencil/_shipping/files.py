@@ -55,10 +55,14 @@ _jobs: dict[_native.Job, int] = {}
 """The open jobs, each with the thread that drives it."""
 _outputs: dict[_native.Job, tuple[tuple[Path, Callable[[str], bool] | None], ...]] = {}
 _has_unheard_code = _has_started_program = False
-_protected: str | None = None
-"""The job that this command's last run left unended, until the script opens one."""
+_is_protecting = False
+"""Whether it protects the results of jobs that it may continue, until the script opens one."""
+_is_next_protected = False
+"""The same between two jobs of a submitted script."""
 _guards: list[Guard] = []
-"""What keeps other code than Python's from its results meanwhile, if anything."""
+"""What keeps other code than Python's from those results meanwhile, or fences it later."""
+_may_be_replaced = False
+"""Whether it is a script that has a job open which another driver could take."""
 _children_before: set[str] | None = None
 """The process's children before it started a program unobserved, until the next launch."""
 _programs: list[Any] = []
@@ -112,17 +116,18 @@ def listen_to_script() -> None:
     """Call it as a script begins that lacks the preloaded library."""
     if _protect_unended_job():
         with suppress(OSError):
-            _guards.append(Guard(_files))
+            _guards.append(Guard(_files, covers_programs=True))
     listen()
 
 
 def _protect_unended_job() -> bool:
-    global _protected
-    if (found := unended.find()) and not os.environ.get("STENCIL_REFERENCE"):
+    global _is_protecting
+    for cluster, names in unended.find().items():
         with suppress(Error):
-            _files.protect(*found, False)
-            _protected = found[1]
-    return _protected is not None
+            for name in () if os.environ.get("STENCIL_REFERENCE") else names:
+                _files.protect(cluster, name, False)
+                _is_protecting = True
+    return _is_protecting
 
 
 def observe() -> None:
@@ -139,18 +144,32 @@ def observe() -> None:
     listen()
 
 
+def protect_next_job(name: str) -> None:
+    """Call it between two jobs of a submitted script that is run again."""
+    global _is_next_protected
+    with unobserved():
+        _files.protect_next(os.environ["STENCIL_CLUSTER"], name)
+    _is_next_protected = True
+
+
 def follow(job: _native.Job, name: str, trail: Path | None) -> None:
     """Call it as soon as a job has been opened, with its trail's folder if it can be rerun."""
-    global _protected
+    global _is_protecting, _is_next_protected, _may_be_replaced
     listen()
-    while _guards:
-        _guards.pop().lift()
+    _lift_guards()
     if not _jobs:
         left_behind.clear()
     if name == os.environ.get("STENCIL_JOB") and not job.exported_place():
         drop_set_aside()
     since_ms = None if _files.is_observed else int(1000 * process_began())
-    was_protected, _protected = bool(_protected) or name == os.environ.get("STENCIL_JOB"), None
+    if _is_protecting and _last_denial() and not (job.is_catching_up() or job.exported_place()):
+        raise Refused(
+            f"the new job `{name}` would begin among the results of one that has not ended, which "
+            "the script was not allowed to clear. Give it another folder, or end that job with "
+            "`stencil cancel`, and run the script again. `stencil jobs` lists it"
+        )
+    was_protected = _is_protecting or _is_next_protected or name == os.environ.get("STENCIL_JOB")
+    _is_protecting = _is_next_protected = False
     job.watch_files(_files, was_protected, [*changes().items()], since_ms, trail)
     if since_ms and (_has_started_program or _has_unheard_code) and job.is_catching_up():
         with unobserved():
@@ -158,8 +177,14 @@ def follow(job: _native.Job, name: str, trail: Path | None) -> None:
     job.fence_files(_files, name)
     _jobs[job] = threading.get_ident()
     file_events.wrap_silent_functions()
+    _may_be_replaced |= bool(trail) and unended.is_script()
     if _has_unheard_code:
-        _files.note_unheard_code()
+        _note_unheard_code()
+
+
+def _lift_guards() -> None:
+    while _guards:
+        _guards.pop().lift()
 
 
 def _refuse_if_cleared(job: _native.Job, since_ms: int) -> None:
@@ -183,7 +208,10 @@ def lift_fence(name: str) -> None:
 
 def on_leaving(name: str, error: BaseException | None) -> None:
     """Lifts the job's fence, unless what the script does next could harm a successor's files."""
+    global _may_be_replaced
     _files.keep_fence(name)
+    if len(_jobs) == 1:
+        _files.note_what_tasks_left()
     if _files.may_be_replaced(name) and (error or _files.is_observed):
         if isinstance(error, OSError) and not isinstance(error, Error):
             error.add_note(f"It seems that another driver has taken over the job `{name}`")
@@ -191,6 +219,9 @@ def on_leaving(name: str, error: BaseException | None) -> None:
         _unwinding.update({name: error} if error and not _files.is_observed else {})
     elif not ("STENCIL_SUBMISSION" in os.environ and name == os.environ.get("STENCIL_JOB")):
         lift_fence(name)
+        if len(_jobs) <= 1:
+            _may_be_replaced = False
+            _lift_guards()
 
 
 def _pass_fences(path: str, is_change: bool) -> None:
@@ -226,9 +257,13 @@ def close(job: _native.Job) -> None:
         file_events.unwrap_silent_functions()
 
 
+def _last_denial() -> str | None:
+    return next(iter(_denials), _files.last_denial())
+
+
 def explain(error: BaseException) -> None:
     """Tells of a denied call, which may be why a program or a library has failed."""
-    if not isinstance(error, Error) and (why := next(iter(_denials), _files.last_denial())):
+    if not isinstance(error, Error) and (why := _last_denial()):
         error.add_note(f"Before this error, a call was denied: {why}")
 
 
@@ -241,8 +276,8 @@ def is_refusal(job: _native.Job, error: BaseException) -> bool:
             "here already. The job is kept: let this step be repeated, and run the script again"
         )
         return True
-    was_denied = bool(_denials or _files.last_denial())
-    return isinstance(error, left_behind.Lacking) or (was_denied and job.is_catching_up())
+    is_behind = job.is_catching_up() or job.is_before_exported_loop()
+    return isinstance(error, left_behind.Lacking) or bool(_last_denial() and is_behind)
 
 
 def review_programs() -> None:
@@ -392,10 +427,11 @@ def _hear(event: str, details: tuple[Any, ...]) -> None:
             _on_naming(event, details, caller)
         elif event not in _PROGRAMS:
             for path, access in file_events.uses(event, details):
-                _on_use(path, access, event, caller)
+                _on_use(path, access, event, caller, file_events.keeps_contents(event, details))
             if event == "open" and details[1] is None and details[2] & os.O_ACCMODE:
                 _note_bare_descriptor(_thread.last_path)
             if _thread.last_path and file_events.is_creation(event, details):
+                _deny(_files.denial(_thread.last_path, "replace"))
                 _files.note_for_reruns(_thread.last_path, "creation")
         elif _is_scripts(caller):
             _has_started_program = True
@@ -445,7 +481,15 @@ def _is_under_test_of_existence(frame: FrameType | None) -> bool:
     return False
 
 
-def _on_use(given: str, access: file_events.Access, event: str, by: FrameType | None) -> None:
+def _deny(why: str | None) -> None:
+    if why:
+        _denials.append(why)
+        raise Denied(why)
+
+
+def _on_use(
+    given: str, access: file_events.Access, event: str, by: FrameType | None, keeps_contents: bool
+) -> None:
     _thread.last_path = None
     if not _jobs and access in ("look", "list"):
         if left_behind.has_any() and _is_scripts(by) and (path := _files.resolve(given, True)):
@@ -456,6 +500,7 @@ def _on_use(given: str, access: file_events.Access, event: str, by: FrameType | 
             _files.excuse_listing(path)
         return
     if not (path := _files.resolve(given, event not in ("os.rename", "os.remove"))):
+        _deny(_files.denial_of_unwatched_removal(given) if access == "remove" else None)
         return
     # An observer sees whether a library really opens the file for updating.
     is_change = access not in ("look", "list", "read", *["update"] * _files.is_observed)
@@ -463,9 +508,10 @@ def _on_use(given: str, access: file_events.Access, event: str, by: FrameType | 
     left_behind.before_use(path, access)
     if access not in ("list", "remove") and os.path.isdir(path) and not os.path.islink(path):
         return
-    if access != "update" and (why := _files.denial(path, access)):
-        _denials.append(why)
-        raise Denied(why)
+    if is_in_place := access == "update" or (access == "replace" and keeps_contents):
+        _files.before_update_in_place(path)
+    if access != "update":
+        _deny(_files.denial(path, "update" if is_in_place else access))
     if access == "update" and not os.path.exists(path) and _is_under_test_of_existence(by):
         made_if_missing.add(path)
     if _is_rotation(by):
@@ -553,6 +599,9 @@ def _on_compiled_code(source: object) -> None:
 def _note_unheard_code() -> None:
     global _has_unheard_code
     _has_unheard_code = True
+    if _may_be_replaced and not (_guards or _files.is_observed):
+        with suppress(OSError), unobserved():
+            _guards.append(Guard(_files, covers_programs=False))
     for guard in _guards:
         guard.cover_compiled_code()
     _files.note_unheard_code()

@@ -3,17 +3,21 @@
 That folder is on one machine, and the next driver may get an empty one on another.
 """
 
+import hashlib
 import os
 import pickle
 import stat
 import zlib
+from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 from stencil._shipping import file_contents, files, syncing
 from stencil._shipping.file_contents import Contents
 
 _BYTES_MAX = 8 << 20
 _FILES_MAX = 4096
+_KEY_BYTES = 8
 
 
 class OwnFolder:
@@ -25,6 +29,13 @@ class OwnFolder:
         self._folder = self._folder and os.path.realpath(self._folder)
         self._first = self._stamps()
         self._changed: set[str] = set()
+        self._rewritten: set[str] = set()
+        """Those of the changed paths to which the loop has done more than add."""
+        self._first_names = b"".join(sorted(map(self._key, self._first)))
+
+    def _key(self, path: str) -> bytes:
+        name = os.fsencode(os.path.relpath(path, self._folder))
+        return hashlib.sha256(name).digest()[:_KEY_BYTES]
 
     def _stamps(self) -> dict[str, tuple[int, ...]]:
         found = syncing.walk(self._folder) if self._folder else ()
@@ -38,12 +49,14 @@ class OwnFolder:
         return self._folder is not None and Path(path).is_relative_to(self._folder)
 
     @files.unobserved()
-    def obstacle(self, written: set[str], being_updated: set[str]) -> str | None:
-        """Why no point can hold it, given the paths that were `written` since the last call, and
-        those that are open for anything but appending."""
+    def obstacle(self, written: dict[str, bool], being_updated: set[str]) -> str | None:
+        """Why no point can hold it, given the paths that were `written` since the last call, each
+        with whether it was only added to, and those that are open for anything but appending."""
         now = self._stamps()
         self._changed |= {it for it in now | self._first if now.get(it) != self._first.get(it)}
-        self._changed = (self._changed | written) & {*now, *self._first}
+        self._changed = {*self._changed, *written} & {*now, *self._first}
+        self._rewritten |= {path for path, has_added in written.items() if not has_added}
+        self._rewritten &= self._changed
         if kept_open := self._changed & being_updated:
             what = f"keeps `{os.path.basename(min(kept_open))}` open"
         elif sum(map(file_contents.size, self._changed)) > _BYTES_MAX:
@@ -58,27 +71,56 @@ class OwnFolder:
         )
 
     @files.unobserved()
-    def save(self) -> bytes:
-        """What a restart point must hold. Call it when there is no `obstacle`."""
+    def save(self) -> dict[str, Any]:
+        """The entries that a restart point must hold. Call it when there is no `obstacle`."""
         held = {os.path.relpath(it, self._folder): file_contents.read(it) for it in self._changed}
-        return zlib.compress(pickle.dumps(sorted(held.items()), 5)) if held else b""
+        packed = zlib.compress(pickle.dumps(sorted(held.items()), 5)) if held else b""
+        if not self._folder:
+            return {"own folder": packed}
+        return {
+            "own folder": packed,
+            "own rewritten": sorted(os.path.relpath(it, self._folder) for it in self._rewritten),
+            "own names": (os.environ.get("STENCIL_SUBMISSION"), self._first_names),
+        }
 
     @files.unobserved()
-    def restore(self, saved: bytes) -> None:
+    def restore(self, saved: dict[str, Any]) -> None:
         """A script that is no longer submitted gets the files in its working directory."""
-        held: list[tuple[str, Contents]] = pickle.loads(zlib.decompress(saved)) if saved else []
+        packed, rewritten = saved.get("own folder"), {*saved.get("own rewritten", ())}
+        held: list[tuple[str, Contents]] = pickle.loads(zlib.decompress(packed)) if packed else []
         home = self._folder or os.environ.get("STENCIL_SCRIPT_HOME") or os.getcwd()
         for name, contents in reversed(held):
             path = os.path.join(home, name)
             if self._folder:
                 self._changed.add(path)
+                self._rewritten.update([path] if name in rewritten else [])
             if self._folder or contents is not False:
-                self._put_back(path, contents)
+                self._put_back(path, contents, name not in rewritten)
+        submission, names = saved.get("own names", (None, b""))
+        if self._folder and submission not in (None, os.environ.get("STENCIL_SUBMISSION")):
+            self._move_out_leftovers(Path(self._folder), names)
 
-    def _put_back(self, path: str, contents: Contents) -> None:
+    def _move_out_leftovers(self, folder: Path, names: bytes) -> None:
+        """An earlier run on this machine may have left files that later steps removed elsewhere."""
+        known = {names[at : at + _KEY_BYTES] for at in range(0, len(names), _KEY_BYTES)}
+        # The node writes this file just before it starts the command.
+        began_ns = (folder.parent / "cluster/controllers").stat().st_ctime_ns
+        unknown = (it for it in self._first.keys() - self._changed if self._key(it) not in known)
+        for path in sorted((it for it in unknown if _is_older(it, began_ns)), reverse=True):
+            with suppress(OSError):
+                if self._first[path]:
+                    kept = folder.with_name("leftovers") / os.path.relpath(path, folder)
+                    kept.parent.mkdir(parents=True, exist_ok=True)
+                    os.rename(path, kept)
+                else:
+                    os.rmdir(path)
+                del self._first[path]
+        self._first_names = b"".join(sorted(map(self._key, self._first)))
+
+    def _put_back(self, path: str, contents: Contents, is_log: bool) -> None:
         found = file_contents.read(path)
         if isinstance(found, bytes) and isinstance(contents, bytes):
-            if found.startswith(contents):
+            if found == contents or (is_log and found.startswith(contents)):
                 return  # A log may have lines of later steps.
             if not (self._folder or contents.startswith(found)):
                 file_contents.keep_copy(path)
@@ -90,3 +132,7 @@ class OwnFolder:
         elif not (self._folder or isinstance(found, bool)):
             file_contents.keep_copy(path)
         file_contents.put(Path(path), contents)
+
+
+def _is_older(path: str, time_ns: int) -> bool:
+    return os.path.lexists(path) and os.lstat(path).st_ctime_ns < time_ns

@@ -19,6 +19,10 @@ from stencil._capture.origin import is_listed
 from stencil._shipping.pickler import Pickler
 
 
+class Renewable:
+    """A part of a kernel for which hosts keep a cache. A copy that takes its place resets that."""
+
+
 class _Generation:
     """An object, from one reset to the next. It lasts while a snapshot's guards hold it."""
 
@@ -57,7 +61,8 @@ def of_packages(things: list[Any], guards: Guards) -> bytes:
 
 def _resettable(pickler: Pickler) -> Iterator[Any]:
     yield from (caches.entries(function)[0] for function in pickler.cached)
-    lazy = set(filter(_has_a_cached_property, set(map(type, pickler.trace))))
+    kinds = set(map(type, pickler.trace))
+    lazy = {it for it in kinds if Renewable in it.__mro__ or _has_a_cached_property(it)}
     yield from (it for it in (pickler.trace if lazy else ()) if type(it) in lazy)
     roots = pickler.scratch_roots()
     if held := introspect.parts(roots):

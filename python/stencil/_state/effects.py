@@ -52,7 +52,7 @@ class Effects:
         self._unsynced.add(changes)
         self._written.add({at: it for at, it in changes.items() if not self._folder.holds(at)})
         being_updated = {it.path for it in kept_open if not it.appends}
-        return self._folder.obstacle({*changes}, being_updated) or self._prepared.obstacle()
+        return self._folder.obstacle(changes, being_updated) or self._prepared.obstacle()
 
     def sync(self) -> str | None:
         """Makes that output outlast a power cut, or says why it cannot."""
@@ -70,13 +70,13 @@ class Effects:
             "folder": os.getcwd(),
             "prepared": self._prepared.save(),
             "loop's files": self._written.save(),
-            "own folder": self._folder.save(),
+            **self._folder.save(),
         }
 
     def restore(self, saved: dict[str, Any]) -> None:
         """Puts back what the skipped steps wrote, or refuses a driver that cannot have it."""
         folder = saved.get("folder", os.getcwd())
-        self._folder.restore(saved.get("own folder", b""))
+        self._folder.restore(saved)
         self._prepared.restore(saved.get("prepared", {}), folder)
         self._written.restore(saved.get("loop's files", {}), folder)
         self._unsynced.add(self._recent.take())

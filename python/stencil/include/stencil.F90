@@ -209,49 +209,61 @@ contains
   subroutine contribute(task, reduction, terms)
     type(stencil_task) :: task
     integer, intent(in) :: reduction
-    real(c_double), intent(in), contiguous, target :: terms(..)
+    real(c_double), intent(in) :: terms(..)
+    real(c_double), allocatable, target :: packed(:)
     procedure(contribute_call), pointer :: f
     task%first = 1
+    call pack_f64(terms, packed)
     call shape_terms(task, shape(terms, kind=c_int64_t))
     call c_f_procpointer(task%calls%contribute, f)
-    call f(task, reduction, c_loc(terms), size(terms, kind=c_int64_t))
+    call f(task, reduction, c_loc(packed), size(terms, kind=c_int64_t))
   end subroutine
 
   subroutine contribute_i64(task, reduction, terms)
     type(stencil_task) :: task
     integer, intent(in) :: reduction
-    integer(c_int64_t), intent(in), contiguous, target :: terms(..)
+    integer(c_int64_t), intent(in) :: terms(..)
+    integer(c_int64_t), allocatable, target :: packed(:)
     procedure(contribute_integers_call), pointer :: f
     task%first = 1
+    call pack_i64(terms, packed)
     call shape_terms(task, shape(terms, kind=c_int64_t))
     call c_f_procpointer(task%calls%contribute_integers, f)
-    call f(task, reduction, c_loc(terms), size(terms, kind=c_int64_t), 0)
+    call f(task, reduction, c_loc(packed), size(terms, kind=c_int64_t), 0)
   end subroutine
 
   subroutine contribute_binned(task, reduction, terms, bin)
     type(stencil_task) :: task
     integer, intent(in) :: reduction
-    real(c_double), intent(in), contiguous, target :: terms(..)
-    integer(c_int), intent(in), contiguous, target :: bin(..)
+    real(c_double), intent(in) :: terms(..)
+    integer(c_int), intent(in) :: bin(..)
+    real(c_double), allocatable, target :: packed(:)
+    integer(c_int32_t), allocatable, target :: bins(:)
     procedure(binned_call), pointer :: f
     task%first = 1
+    call pack_f64(terms, packed)
+    call pack_i32(bin, bins)
     call shape_terms(task, shape(terms, kind=c_int64_t))
     call c_f_procpointer(task%calls%contribute_binned, f)
-    call f(task, reduction, 0, c_loc(terms), size(terms, kind=c_int64_t), &
-           c_loc(bin), size(bin, kind=c_int64_t))
+    call f(task, reduction, 0, c_loc(packed), size(terms, kind=c_int64_t), &
+           c_loc(bins), size(bin, kind=c_int64_t))
   end subroutine
 
   subroutine contribute_binned_i64(task, reduction, terms, bin)
     type(stencil_task) :: task
     integer, intent(in) :: reduction
-    integer(c_int64_t), intent(in), contiguous, target :: terms(..)
-    integer(c_int), intent(in), contiguous, target :: bin(..)
+    integer(c_int64_t), intent(in) :: terms(..)
+    integer(c_int), intent(in) :: bin(..)
+    integer(c_int64_t), allocatable, target :: packed(:)
+    integer(c_int32_t), allocatable, target :: bins(:)
     procedure(binned_call), pointer :: f
     task%first = 1
+    call pack_i64(terms, packed)
+    call pack_i32(bin, bins)
     call shape_terms(task, shape(terms, kind=c_int64_t))
     call c_f_procpointer(task%calls%contribute_binned, f)
-    call f(task, reduction, 1, c_loc(terms), size(terms, kind=c_int64_t), &
-           c_loc(bin), size(bin, kind=c_int64_t))
+    call f(task, reduction, 1, c_loc(packed), size(terms, kind=c_int64_t), &
+           c_loc(bins), size(bin, kind=c_int64_t))
   end subroutine
 
   subroutine shape_terms(task, lengths)
@@ -288,27 +300,46 @@ contains
   subroutine stencil_random(task, arg, draws)
     type(stencil_task) :: task
     integer, intent(in) :: arg
-    real(c_double), intent(out), contiguous, target :: draws(..)
-    call draw(task, arg, 0, c_loc(draws), size(draws, kind=c_int64_t))
+    real(c_double), intent(out) :: draws(..)
+    call draw(task, arg, 0, draws)
   end subroutine
 
   !> The same, from the normal distribution with mean 0 and variance 1.
   subroutine stencil_random_normal(task, arg, draws)
     type(stencil_task) :: task
     integer, intent(in) :: arg
-    real(c_double), intent(out), contiguous, target :: draws(..)
-    call draw(task, arg, 1, c_loc(draws), size(draws, kind=c_int64_t))
+    real(c_double), intent(out) :: draws(..)
+    call draw(task, arg, 1, draws)
   end subroutine
 
-  subroutine draw(task, arg, is_normal, draws, count)
+  subroutine draw(task, arg, is_normal, draws)
     type(stencil_task) :: task
     integer, intent(in) :: arg, is_normal
-    type(c_ptr), intent(in) :: draws
-    integer(c_int64_t), intent(in) :: count
+    real(c_double), intent(out) :: draws(..)
+    real(c_double), allocatable, target :: packed(:)
     procedure(random_call), pointer :: f
     task%first = 1
+    allocate (packed(size(draws, kind=c_int64_t)))
     call c_f_procpointer(task%calls%random, f)
-    call f(task, arg, is_normal, draws, count)
+    call f(task, arg, is_normal, c_loc(packed), size(packed, kind=c_int64_t))
+    select rank (draws)
+    rank (0); draws = packed(1)
+    rank (1); draws = reshape(packed, shape(draws, kind=c_int64_t))
+    rank (2); draws = reshape(packed, shape(draws, kind=c_int64_t))
+    rank (3); draws = reshape(packed, shape(draws, kind=c_int64_t))
+    rank (4); draws = reshape(packed, shape(draws, kind=c_int64_t))
+    rank (5); draws = reshape(packed, shape(draws, kind=c_int64_t))
+    rank (6); draws = reshape(packed, shape(draws, kind=c_int64_t))
+    rank (7); draws = reshape(packed, shape(draws, kind=c_int64_t))
+    rank (8); draws = reshape(packed, shape(draws, kind=c_int64_t))
+    rank (9); draws = reshape(packed, shape(draws, kind=c_int64_t))
+    rank (10); draws = reshape(packed, shape(draws, kind=c_int64_t))
+    rank (11); draws = reshape(packed, shape(draws, kind=c_int64_t))
+    rank (12); draws = reshape(packed, shape(draws, kind=c_int64_t))
+    rank (13); draws = reshape(packed, shape(draws, kind=c_int64_t))
+    rank (14); draws = reshape(packed, shape(draws, kind=c_int64_t))
+    rank (15); draws = reshape(packed, shape(draws, kind=c_int64_t))
+    end select
   end subroutine
 
   !> Changes the length of a written list; new items are zero. Call stencil_write again afterwards.
@@ -383,6 +414,7 @@ contains
 #define HALO_ITEMS halo_f64
 #define SEND_ITEMS send_f64
 #define POINT point_f64
+#define PACK_ITEMS pack_f64
 #include "stencil_items.inc"
 
 #define ITEM real(c_float)
@@ -401,6 +433,7 @@ contains
 #define HALO_ITEMS halo_i64
 #define SEND_ITEMS send_i64
 #define POINT point_i64
+#define PACK_ITEMS pack_i64
 #include "stencil_items.inc"
 
 #define ITEM integer(c_int32_t)
@@ -410,6 +443,7 @@ contains
 #define HALO_ITEMS halo_i32
 #define SEND_ITEMS send_i32
 #define POINT point_i32
+#define PACK_ITEMS pack_i32
 #include "stencil_items.inc"
 
 #define ITEM integer(c_int8_t)

@@ -70,6 +70,37 @@
     end select
   end subroutine
 
+#ifdef PACK_ITEMS
+  ! A `contiguous` argument would not do. gfortran passes a section that `associate` has named to one
+  ! as if it had no gaps.
+  subroutine PACK_ITEMS(a, packed)
+    ITEM, intent(in) :: a(..)
+    ITEM, allocatable, intent(out) :: packed(:)
+    integer(c_int64_t) :: length(1)
+    length = size(a, kind=c_int64_t)
+    allocate (packed(length(1)))
+    select rank (a)
+    rank (0); packed(:) = a
+    rank (1); packed(:) = reshape(a, length)
+    rank (2); packed(:) = reshape(a, length)
+    rank (3); packed(:) = reshape(a, length)
+    rank (4); packed(:) = reshape(a, length)
+    rank (5); packed(:) = reshape(a, length)
+    rank (6); packed(:) = reshape(a, length)
+    rank (7); packed(:) = reshape(a, length)
+    rank (8); packed(:) = reshape(a, length)
+    rank (9); packed(:) = reshape(a, length)
+    rank (10); packed(:) = reshape(a, length)
+    rank (11); packed(:) = reshape(a, length)
+    rank (12); packed(:) = reshape(a, length)
+    rank (13); packed(:) = reshape(a, length)
+    rank (14); packed(:) = reshape(a, length)
+    rank (15); packed(:) = reshape(a, length)
+    end select
+  end subroutine
+#undef PACK_ITEMS
+#endif
+
 #undef ITEM
 #undef DTYPE
 #undef READ_ITEMS

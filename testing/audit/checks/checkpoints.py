@@ -185,7 +185,7 @@ def newest(h, count):
                 # A job from an export that has saved nothing goes back to its set-up, or to the
                 # export.
                 starts = {0, *(e["iteration"] for e in h.of(job, "imported"))}
-                if event["iteration"] < (wait := last_wait(h, job, event)):
+                if (event["iteration"] or max(starts)) < (wait := last_wait(h, job, event)):
                     yield Break(
                         f"{job}: it resumed from {event['iteration']} at {h.at(when(event))}, "
                         f"although its input had changed at {wait}"

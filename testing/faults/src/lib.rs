@@ -1,8 +1,9 @@
-//! The kit of the fault tests (`docs/testing.md`).
+//! The audit of a real cluster, from outside it (`docs/promises.md`).
 //!
-//! A [`lab`] is a cluster on one host for the tests and benchmarks to harm. [`record`] is its
-//! clients, and [`disks`] watches one machine's files. Each only writes a log. [`check`] merges the
-//! logs with a list of the faults that were injected, and gives the result to `stencil-checker`.
+//! [`record`] is the cluster's clients, and [`disks`] watches one machine's files. Each only writes
+//! a log, so they can run on separate machines. [`check`] merges the logs with a list of the faults
+//! that were injected, and gives the result to `stencil-checker`. A [`lab`] is a cluster on one
+//! host for the fault tests and benchmarks to harm.
 
 pub mod check;
 pub mod disks;

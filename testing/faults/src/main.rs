@@ -1,16 +1,57 @@
-//! The `stencil-lab` command: the program that a lab's processes run, and the benchmarks of faults.
+//! The `stencil-lab` command.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 use stencil_cli::Program;
 use stencil_faults::measure::{Benchmark, measure};
-use stencil_faults::{AS_STENCIL, kernels, lab};
+use stencil_faults::{AS_STENCIL, check, disks, kernels, lab, record};
 
-/// Measures what faults cost. See bench/recovery.sh.
+/// Audits a running cluster against Stencil's promises. See docs/testing.md.
 #[derive(Parser)]
 enum Command {
+    /// Load the cluster, and log what its clients send and get
+    Record {
+        /// The cluster's folder
+        #[arg(long, value_name = "DIR")]
+        cluster: PathBuf,
+        /// Where to write history-SEED.jsonl
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        /// When to stop making work, unless a file `stop` appears in `--out` first. Every fault
+        /// should be healed soon after
+        #[arg(long)]
+        seconds: u64,
+        #[command(flatten)]
+        load: record::Load,
+    },
+    /// Log the checkpoint copies of one node, until killed. Start it again after a power loss
+    Disks {
+        /// The node's data folder, which need not exist yet
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+        /// The node's machine name
+        #[arg(long)]
+        machine: String,
+        /// Where to append to disks-MACHINE.jsonl
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+    /// Hold the logs against the promises. Exits with 1 if one is broken
+    Check {
+        /// Searched to any depth for history-*.jsonl, disks-*.jsonl and faults*.log
+        #[arg(required = true, value_name = "DIR")]
+        folders: Vec<PathBuf>,
+        /// How far the machines' clocks may disagree
+        #[arg(long, default_value_t = 100)]
+        skew_ms: u64,
+        /// Some clocks were set wrong by whole days. The recording must be shorter than one
+        #[arg(long)]
+        wrong_days: bool,
+    },
     /// Time a fault on a cluster of its own, on this host
     Measure {
         benchmark: Benchmark,
@@ -30,6 +71,23 @@ fn main() -> anyhow::Result<ExitCode> {
         return Ok(stencil_cli::main_as(this, args, kernels::registry()).into());
     }
     match Command::parse() {
+        Command::Record { cluster, out, seconds, load } => {
+            let recording = record::Recording::start(&cluster, &out, load)?;
+            let end = Instant::now() + Duration::from_secs(seconds);
+            while Instant::now() < end && !out.join("stop").exists() {
+                std::thread::sleep(Duration::from_millis(100));
+            }
+            recording.finish();
+        }
+        Command::Disks { data, machine, out } => {
+            disks::watch(&data, &machine, &out, &AtomicBool::new(false))?;
+        }
+        Command::Check { folders, skew_ms, wrong_days } => {
+            let report =
+                check::check(&folders, check::Clocks { skew_us: skew_ms * 1000, wrong_days })?;
+            println!("{report}");
+            return Ok(ExitCode::from(u8::from(!report.verdict.is_ok())));
+        }
         Command::Measure { benchmark, partition_bytes, scratch } if lab::is_inside() => {
             println!("{}", measure(benchmark, partition_bytes, &scratch.join("lab"))?);
         }

@@ -1,6 +1,8 @@
 """A partition costs more away from its first worker, as if it read that machine's own disk. With --control it costs the same."""
 
-from kit import CONTROL, main, up, write
+import os
+
+from kit import CONTROL, cleanup, main, up, write
 
 SCRIPT = """
 import os, sys, time, stencil
@@ -25,10 +27,23 @@ with stencil.Job(balance=sys.argv[1] == "on", placement="compact", checkpoint_ev
 """
 
 
+def cluster_in(folder):
+    os.makedirs(folder)
+    os.chdir(folder)
+    cluster = up(machines=4)
+    cleanup.callback(cluster.run, "down", "--cluster", cluster.folder)
+    return cluster
+
+
 def case():
-    cluster, script = up(machines=4), write("model.py", SCRIPT)
-    runs = (cluster.run("run", script, "--", it, 0 if CONTROL else 0.05) for it in ("off", "on"))
-    off, on = (float(it.checked().out.split()[-1]) for it in runs)
+    # The jobs run side by side, so that the host's other work slows both alike.
+    script = os.path.abspath(write("model.py", SCRIPT))
+    clusters = {it: cluster_in(f"{os.path.dirname(script)}/{it}/work") for it in ("off", "on")}
+    runs = [
+        cluster.start("run", "--cluster", cluster.folder, script, "--", it, 0 if CONTROL else 0.05)
+        for it, cluster in clusters.items()
+    ]
+    off, on = (float(it.finish().checked().out.split()[-1]) for it in runs)
     if on > 1.5 * off:
         return f"the job took {on:.0f} s with the balancer, and {off:.0f} s without"
 

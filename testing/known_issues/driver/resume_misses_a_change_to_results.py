@@ -1,13 +1,12 @@
 """A job is exported and resumed, and gives another answer than an unbroken run.
 
-Give `listing` for a driver that counts its tasks' files, `kernel` for a set-up launch that begins
-their log anew, `script` for a script that does so, or `plain` for that under plain `python`.
+Give `listing`, for a driver that counts its tasks' files.
 With --control the job is not interrupted.
 """
 
 import sys
 
-from kit import CONTROL, Process, main, need, up, write
+from kit import CONTROL, main, need, up, write
 
 MODEL = """
 import os, sys
@@ -20,20 +19,16 @@ def note(name, mode, text):
         file.write(str(text))
 
 os.makedirs("out", exist_ok=True)
-if {"plain", "script"} & {*sys.argv}:
-    note("log", "w", "")
 with stencil.Job("sea") as job:
     u, state = job.grid((2,), (1,)).field("u"), stencil.State(counts="")
-    if "kernel" in sys.argv:
-        job.launch(lambda: note("log", "w", ""))
     for step in job.steps(5, state):
         job.wait()
         if f"die{step}" in sys.argv:
             os._exit(9)
-        state.counts += str(len(os.listdir("out"))) if "listing" in sys.argv else ""
-        job.launch(lambda n: note("log", "a", n) or note(f"out/{n}", "w", n), step)
+        state.counts += str(len(os.listdir("out")))
+        job.launch(lambda n: note(f"out/{n}", "w", n), step)
     job.wait()
-print("ANSWER", state.counts or "".join(sorted({*open("log").read()})))
+print("ANSWER", state.counts)
 """
 
 
@@ -43,12 +38,10 @@ def case() -> str | None:
     if not CONTROL:
         need(cluster.run(*line, "die2").code == 9, "the first driver did not die")
         cluster.run("export", "sea", "export").checked()
-        if way == "listing":
-            need(cluster.run(*line, "die3").code == 9, "the second driver did not die")
+        need(cluster.run(*line, "die3").code == 9, "the second driver did not die")
         cluster.run("cancel", "sea").checked()
         cluster.run("resume", "export").checked()
-    is_plain = way == "plain"
-    found = Process(sys.executable, "model.py", way).finish() if is_plain else cluster.run(*line)
+    found = cluster.run(*line)
     if found.code == 0 and found.answer != ["01234"]:
         return f"it gave {found.answer}, and an unbroken run gives 01234"
     return None

@@ -34,6 +34,8 @@ def case() -> str | None:
             lab.data_of(f"{name}.copy").rename(lab.data_of(name))
             recovered.rename(lab.data_of(f"{name}.copy"))
         accepting, surviving = ["c0", "c1", *lab.nodes], ["m4"]
+    # As if the cluster's folder were read-only.
+    (lab.folder / "founded").unlink(missing_ok=True)
     lab.boot(*accepting)
     submission = "submit", "--name", "sea", "--key", "K", "--", "sleep", "1000"
     need(until(lambda: lab.run(*submission).code == 0, 120), "the submission was refused")

@@ -103,7 +103,7 @@ impl World {
         let dice = &mut self.dice;
         let has_auto_tiles = GHOST_ZONE_SEEDS.contains(&(self.setup.seed % LONE_LOSS_SEEDS));
         let program = Program {
-            iterations: dice.scale(8..=if has_auto_tiles { 30 } else { 100 }),
+            iterations: dice.scale(8..=100),
             partitions_max: dice.scale(4..=24) as u32,
             has_dead_fields: self.setup.seed % LONE_LOSS_SEEDS >= DEAD_FIELD_SEEDS,
             has_branches: self.setup.seed % LONE_LOSS_SEEDS >= BRANCH_SEEDS,

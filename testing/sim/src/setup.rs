@@ -22,8 +22,8 @@ pub const LAYOUT_SEEDS: u64 = 990_000;
 /// policy: no cap on lost work, and an interval that Stencil chooses.
 pub const DEFAULT_POLICY_SEEDS: u64 = 10_000;
 
-/// From this seed on, every patch that the leader plans starts its job again if it can. Otherwise
-/// none would, since simulated partitions are quick to send.
+/// From this seed on, every patch that the leader plans starts its job again if it can, up to 16 times.
+/// Otherwise none would, since simulated partitions are quick to send.
 pub const START_AGAIN_SEEDS: u64 = 100 * LONE_LOSS_SEEDS;
 
 /// In each stretch of [`LONE_LOSS_SEEDS`], these offsets run programs on automatic tiles, with ghost zones.

@@ -109,6 +109,8 @@ pub struct World {
     pub(crate) forced_drains_at: Micros,
     /// What tasks of this iteration send is lost, in attempts before this one.
     pub(crate) sabotage: Option<(Iteration, Attempt)>,
+    /// Frames from the first host to the second vanish, though connections between them work.
+    pub(crate) wedged: Vec<(Host, Host)>,
     /// The name of the fault that lasts until everything is healed, if there is one.
     pub(crate) lasting: Option<&'static str>,
     /// How often everything has been healed. Faults that repeat stop when it rises.
@@ -149,6 +151,7 @@ impl World {
             reported_round_trip: 0,
             forced_drains_at: 0,
             sabotage: None,
+            wedged: Vec::new(),
             lasting: None,
             healings: 0,
             mishap: None,

@@ -62,7 +62,8 @@ fn r2_oceans_with_ten_partitions_on_four_cores_keep_them_95_percent_busy_once_ba
         Run::new(world).until(300).efficiency_until(600)
     };
     let mean = (1..=24).map(efficiency).sum::<f64>() / 24.0;
-    assert!(mean >= 0.95, "{mean}");
+    // It is 0.951 if the planner neither simulates its choices nor doubts the speeds of small shares.
+    assert!(mean >= 0.955, "{mean}");
 }
 
 #[test]
@@ -73,6 +74,55 @@ fn r3_it_never_does_over_2_percent_worse_than_being_off() {
         let [on, off] = [start(name, 8), unbalanced(name, 8)].map(|mut run| run.finish().goodput());
         assert!(on >= 0.98 * off, "{name}: {on} against {off}");
     }
+}
+
+#[test]
+fn r3_moves_that_make_their_tasks_far_slower_are_taken_back() {
+    for name in ["ring+slow+rooted", "ocean+rooted", "storms+rooted", "ramp+rooted+remote"] {
+        let mut runs = [start(name, 8), unbalanced(name, 8)];
+        let [on, off] = runs.each_mut().map(|run| run.until(300).efficiency_until(600));
+        assert!(!runs[0].patches.is_empty() && on >= 0.98 * off, "{name}: {on} against {off}");
+        // Each try costs seconds, and this job of a minute or two has two.
+        let [on, off] = runs.each_mut().map(|run| run.finish().goodput());
+        assert!(on >= 0.8 * off, "{name}: {on} against {off} in all");
+    }
+}
+
+#[test]
+fn r3_moves_that_add_work_are_taken_back_though_they_slow_the_job_by_less_than_half() {
+    for slowness_away in [8.0, 11.0] {
+        let mut runs = [start("ring+slow", 4), unbalanced("ring+slow", 4)];
+        let [on, off] = runs.each_mut().map(|run| {
+            run.world.slowness_away = slowness_away;
+            run.finish().goodput()
+        });
+        assert!(on >= 0.95 * off, "{slowness_away} times as slow: {on} against {off}");
+    }
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn r3_a_short_job_loses_under_2_percent_to_moves_that_slow_their_tasks() {
+    let runs = [start("ocean+rooted", 8), unbalanced("ocean+rooted", 8)];
+    let [on, off] = runs.map(|mut run| run.finish().goodput());
+    assert!(on >= 0.98 * off, "{on} with the balancer, and {off} without");
+}
+
+#[test]
+fn r6_a_slow_worker_is_relieved_though_all_others_are_slow_for_a_moment_after_the_first_try() {
+    let mut run = start("ring+slow", 8);
+    while run.patches.is_empty() {
+        run.until(run.committed + 1);
+    }
+    let moment = run.patches[0].0..run.patches[0].0 + 4.0;
+    run.world.slowness = Box::new(move |worker, seconds| match worker {
+        1 => 3.0,
+        _ if moment.contains(&seconds) => 8.0,
+        _ => 1.0,
+    });
+    let relief_s = run.finish().patches.last().unwrap().0;
+    assert!(relief_s < 30.0, "{:?}", run.patches);
+    assert!(run.placement.partitions(RankId(1)).len() < 10, "{:?}", run.patches);
 }
 
 /// This misses the requirement. A patch pays while the storms stay, and its cut links, whose cost

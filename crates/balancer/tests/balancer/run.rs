@@ -74,6 +74,8 @@ pub struct Run {
     /// The world's, in the form that the balancer can keep.
     structure: Arc<Structure>,
     partitions: Vec<Partition>,
+    /// The worker on which each of them began.
+    homes: Vec<usize>,
     workers: Vec<Worker>,
     events: BinaryHeap<Reverse<(u64, Event)>>,
     /// The iteration at which the latest patch takes effect.
@@ -114,6 +116,7 @@ impl Run {
         let mut run = Self {
             partitions: world.structure.partitions().iter().map(partition).collect(),
             structure: Arc::new(world.structure.clone()),
+            homes: ids.iter().map(|&id| placement.owner(id).unwrap().index()).collect(),
             workers: vec![Worker::default(); world.workers as usize],
             events: [Reverse((0, Event::Tick))].into(),
             balancer: Balancer::default(),
@@ -257,6 +260,8 @@ impl Run {
             let draw = |what| chance(&[self.world.seed, what, p as u64, step]);
             let own_ms =
                 declared_ms * (self.world.slowness)(worker, seconds) * (1.0 + 0.03 * draw(20));
+            let own_ms =
+                own_ms * if worker == self.homes[p] { 1.0 } else { self.world.slowness_away };
             let stolen = self.world.stolen(worker, seconds).0;
             // A little stolen time only slows a task. The rest comes in stalls.
             let (lost_ms, smooth_ms) =

@@ -35,6 +35,8 @@ pub struct World {
     pub iterations: u64,
     /// How many times longer tasks take, given the worker and the time in seconds.
     pub slowness: Box<dyn Fn(usize, f64) -> f64>,
+    /// How many times longer they take away from their partition's first worker.
+    pub slowness_away: f64,
     /// Whether the machines lose CPU time to others.
     pub is_shared: bool,
     /// Whether a slow network joins them, or they are all on one host.
@@ -107,6 +109,7 @@ impl World {
             memory_bytes: 32 << 30,
             iterations: 2000,
             slowness: Box::new(|_, _| 1.0),
+            slowness_away: 1.0,
             is_shared: false,
             saving_s: 0.0,
             hidden_link_ms: 0.0,
@@ -201,6 +204,7 @@ impl World {
             "edited" => self.is_edited = true,
             "fresh" => self.may_start_again = true,
             "slowed" => self.slowness = slow_during(10.0, 20.0, 3.0),
+            "rooted" => self.slowness_away = 12.0,
             "slow" => self.slowness = slow_during(0.0, f64::MAX, 3.0),
             "crawling" => self.slowness = slow_during(0.0, f64::MAX, 10.0),
             "unlike" => {

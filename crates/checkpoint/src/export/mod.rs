@@ -21,6 +21,7 @@ mod names;
 mod plans;
 mod store_requests;
 mod stream;
+mod task_files;
 mod writing;
 
 use std::path::{Path, PathBuf};

@@ -25,6 +25,9 @@ pub(crate) struct Args {
     /// Take the older checkpoint that a durable machine or a second zone has kept, as `stencil status` says
     #[arg(long, conflicts_with_all = ["every", "stop"])]
     older: bool,
+    /// For the Slurm script: the job runs nothing beyond this export, until it has a new driver
+    #[arg(long, hide = true, conflicts_with_all = ["every", "stop", "older"])]
+    last: bool,
     #[command(flatten)]
     key: KeyArg,
 }
@@ -38,7 +41,11 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
             .send(context, &accepted, |key| cluster.export(name, "", Exporting::Stop, key));
     };
     let folder = utf8(&std::path::absolute(to).map_err(Error::bad_input)?)?;
-    let once = if args.older { Exporting::Older } else { Exporting::Once };
+    let once = match (args.older, args.last) {
+        (true, _) => Exporting::Older,
+        (_, true) => Exporting::Last,
+        _ => Exporting::Once,
+    };
     let when = args.every.map_or(once, |s| Exporting::Every(s.saturating_mul(1000)));
     let accepted = args.key.apply(context, |key| cluster.export(name, &folder, when, key))?;
     match accepted.await_receipt(&cluster)? {

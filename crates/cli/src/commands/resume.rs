@@ -1,12 +1,17 @@
 //! `stencil resume`, and the `--resume-from` of the commands that run a job.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use stencil_checkpoint::export;
 use stencil_client::{Cluster, job_spec};
 use stencil_model::Iteration;
+use stencil_model::files::Version;
+use stencil_model::results::Maker;
+use stencil_paths::{Access, Versions};
 use stencil_protocol::client::{Origin, Receipt};
+use stencil_protocol::export::ExportedResult;
 
 use super::export::utf8;
 use super::requests::{Accepted, KeyArg};
@@ -30,6 +35,9 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     let cluster = args.cluster.connect()?;
     let resumed = resume(&cluster, &args.from, args.name.as_deref(), &args.key, context)?;
     let Resumed { name, folder, iteration, .. } = &resumed;
+    if !resumed.has_advanced {
+        _ = announce_to_scripts(&args.cluster.folder, name);
+    }
     context.emit(
         &json!({ "job": name, "iteration": iteration, "folder": folder }),
         || match resumed.has_advanced {
@@ -40,6 +48,15 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         },
     );
     Ok(())
+}
+
+/// Leaves the job's name where a script under plain `python` finds it as it starts, and so protects
+/// the export's results before it opens the job (`python/stencil/_shipping/unended.py`).
+fn announce_to_scripts(cluster: &Path, name: &str) -> std::io::Result<()> {
+    let key = BuildHasherDefault::<DefaultHasher>::default().hash_one(name);
+    let folder = cluster.join("trails");
+    std::fs::create_dir_all(&folder)?;
+    std::fs::write(folder.join(format!("{key:016x}.resumed")), name)
 }
 
 /// Lets a command's job begin from an export.
@@ -122,8 +139,31 @@ fn resume(
 pub(super) fn find_origin(from: &Path, name: Option<&str>) -> Result<Origin> {
     // Without any slash at its end, so that each folder has one name.
     let named = PathBuf::from_iter(&std::path::absolute(from).map_err(Error::bad_input)?);
-    let (folder, contents) = export::find(&named, name).map_err(Error::bad_input)?;
+    let (folder, mut contents) = export::find(&named, name).map_err(Error::bad_input)?;
+    let resolved = |it: &Path| it.canonicalize().unwrap_or_else(|_| it.into());
+    if let Some((first, now)) = contents.description.take_folder().zip(folder.parent()) {
+        // Its files are named with links resolved, as those were then.
+        for first in [resolved(&first), first] {
+            contents.description.follow_move((&first, &resolved(now)), has_come_along, version_of);
+        }
+    }
     Ok(Origin { folder: utf8(&folder)?, named: utf8(&named)?, contents, is_pinned: true })
+}
+
+/// Whether a result has been moved to `place`, or has an exact copy there: as it was at the export,
+/// or as later steps have left it.
+fn has_come_along(result: ExportedResult<'_>, place: &Path) -> bool {
+    let is_copy = |left| {
+        let found = version_of(place);
+        found == left || found.was_read() && found == version_of(result.path.as_ref())
+    };
+    place.exists()
+        && (!Path::new(result.path).exists()
+            || matches!(result.maker, Maker::Tasks { version: Some(left @ Version::Contents { .. }), .. } if is_copy(left)))
+}
+
+fn version_of(path: &Path) -> Version {
+    Versions::default().of(path, Access::Read)
 }
 
 /// Waits until the export's record has been read. A damaged record fails the job, and a driver that

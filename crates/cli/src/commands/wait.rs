@@ -40,9 +40,8 @@ pub(super) fn follow(
     context: &Context,
 ) -> stencil_client::Result<()> {
     let expected = || {
-        let jobs =
-            cluster.status_with_leader().ok()?.jobs.into_iter().filter(|job| job.name == name);
-        Some(jobs.max_by_key(|job| job.id)?.iterations?.0)
+        let status = cluster.status_with_leader().ok()?;
+        Some(status.named_jobs().iter().find(|job| job.name == name)?.iterations?.0)
     };
     let (bar, mut next_look, mut last) = (Bar::new(name), Instant::now(), None);
     let outcome = cluster.wait_for(name, submission, |event| {

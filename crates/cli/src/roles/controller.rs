@@ -53,6 +53,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         only_joins: args.join,
         starts_afresh: args.start_afresh,
         has_witnesses: true,
+        founding_mark: Some(cluster.folder.join("founded")),
     };
     host::runtime()?.block_on(stencil_controller::serve(config)).map_err(|error| match error {
         ServeError::Listen(_, error) => Error::bad_input(error),

@@ -147,3 +147,50 @@ fn a_recovery_from_a_log_that_lists_no_witness_still_asks_a_node() {
     let _node = site.start(NODE);
     waits(&site, "would lose commits");
 }
+
+#[test]
+fn an_empty_controller_beside_a_new_node_begins_a_log_only_if_it_is_told_to() {
+    let site = Site::new(1);
+    let roles = start_witnessed(&site);
+    eventually("the log is noted", || site.path("cluster/founded").exists());
+    drop(roles);
+    let _node = site.start("node --data new --machine new --workers 0");
+    let controller = site.start("controller --data empty");
+    waits(&site, "this cluster has had a log");
+    drop(controller);
+    let _controller = site.start("controller --data empty --start-afresh");
+    eventually("it leads", || !status(&site)["leader"].is_null());
+}
+
+#[test]
+fn a_restart_whose_witness_is_gone_names_it_and_the_remedy_that_it_names_works() {
+    let site = with_an_old_folder();
+    let _node = site.start("node --data new --machine new --workers 0");
+    let controller = site.start("controller --data c");
+    waits(&site, "waiting for one of the nodes on n to show");
+    waits(&site, "--trust-disk");
+    drop(controller);
+    let _controller = site.start("controller --data c --trust-disk");
+    eventually("the job is back", || status(&site)["jobs"][0]["name"] == "sea");
+}
+
+#[test]
+fn a_log_that_was_given_up_waits_even_beside_a_node_that_has_not_heard() {
+    let site = Site::new(1);
+    let mark = || std::fs::read(site.path("cluster/founded")).ok();
+    let roles = start_witnessed(&site);
+    eventually("the log is noted", || mark().is_some());
+    let first = mark();
+    drop(roles);
+    let node = site.start("node --data new --machine new --workers 0");
+    let controller = site.start("controller --data empty --start-afresh");
+    eventually("the new log is noted", || mark() != first);
+    drop((node, controller));
+
+    let (_node, controller) = (site.start(NODE), site.start("controller --data c"));
+    waits(&site, "known to the cluster's folder");
+    drop(controller);
+    json_lines(&mut site.command("recover --accept-loss --json --data c"));
+    let _controller = site.start("controller --data c");
+    eventually("it leads", || !status(&site)["leader"].is_null());
+}

@@ -60,6 +60,7 @@ impl Remote {
         opened: Opened,
         connection: Connection,
         is_submitted: bool,
+        has_epilogue: bool,
     ) -> Self {
         let link = Arc::new(Link::default());
         link.session.lock().set_memory_limit(stencil_forensics::cgroup::memory_limit());
@@ -82,7 +83,7 @@ impl Remote {
             builtins: opened.builtins,
             auto_tiles: opened.auto_tiles,
             mesh_parts: opened.mesh_parts,
-            keeps_last_fetch: is_submitted,
+            keeps_last_fetch: has_epilogue,
             _guard_mark: GuardMark::if_guarded(is_submitted),
             is_finishing: false,
             interrupter: cluster.interrupter.clone(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use stencil_protocol::MachineName;
 use stencil_protocol::client::{Reply, Request};
-use stencil_protocol::status::{ClusterStatus, DrainState, JobStatus, Process};
+use stencil_protocol::status::{ClusterStatus, DrainState, JobState, JobStatus, Process};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::survival::Survival;
@@ -46,6 +46,17 @@ pub struct Status {
 }
 
 impl Status {
+    /// The job that each name stands for, oldest first: the one that is live, or else the latest. A
+    /// job that has been retried may be older than others of its name.
+    pub fn named_jobs(&self) -> Vec<&JobStatus> {
+        let mut jobs = Vec::from_iter(&self.jobs);
+        jobs.sort_by_key(|job| (!matches!(job.state, JobState::Ended(_)), job.id));
+        let by_name = BTreeMap::from_iter(jobs.into_iter().map(|job| (&job.name, job)));
+        let mut jobs = Vec::from_iter(by_name.into_values());
+        jobs.sort_by_key(|job| job.id);
+        jobs
+    }
+
     /// What is wrong with the controllers, in sentences.
     pub fn remarks(&self) -> Vec<String> {
         let no_leader = "No controller leads, so jobs wait and requests are refused.";

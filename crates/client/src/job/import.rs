@@ -548,6 +548,7 @@ impl Job {
         let new = import.new_partitions(&self.structure).filter(|_| !compared.is_retiled);
         statements.append(&mut import.derived);
         import.set_loaded();
+        self.files.on_loaded();
         let (name, config) = (LOAD_KERNEL.into(), origin.loader_config().into());
         let spec = KernelSpec { name, source: KernelSource::Builtin, config };
         let kernel = self.declare_kernel(spec).inspect_err(|_| self.detach())?.id();

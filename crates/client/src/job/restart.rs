@@ -49,6 +49,7 @@ impl Job {
             None => self.import_at_restart_point()?,
         };
         self.has_resumable_loop = true;
+        self.review_exported_results();
         self.files.on_iteration(self.iteration);
         if self.iteration > iteration {
             self.files.on_skipped();

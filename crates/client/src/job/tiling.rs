@@ -6,6 +6,12 @@ use stencil_protocol::{GrainTuning, TileCellsMax};
 
 use crate::{Job, Result, TilingBasis};
 
+/// Automatic parts grow with the square root of their mesh, up to this size. Small ones cost more in
+/// halos and tasks, and large ones leave the cores of a large cluster idle.
+const PART_FACES_MAX: u64 = 576;
+/// Beyond this many, which fill 1,200 workers of eight cores, they grow again.
+const PARTS_MAX: u64 = 24_000;
+
 impl Job {
     /// A grid for arrays of `shape` cells with halos `width` deep, whose tiles Stencil chooses.
     /// `sea_share` is the share of the cells that are not land. Set what else is needed, such as
@@ -41,26 +47,14 @@ impl Job {
         Ok(Grid { width, auto: true, ..Grid::new(&tiles) })
     }
 
-    /// Like [`Job::auto_tiles`], for how many parts a mesh of so many `faces` should have. Earlier
-    /// drivers and exports know it by the name of its table of `numbers`.
-    pub fn auto_parts(
-        &mut self,
-        faces: u64,
-        numbers: &str,
-        cells_max: TileCellsMax,
-    ) -> Result<u32> {
+    /// How many parts a mesh of so many `faces` should have. Earlier drivers and exports know it by
+    /// the name of its table of `numbers`.
+    ///
+    /// The count does not depend on the cluster, since a kernel's result may depend on its part.
+    pub fn auto_parts(&mut self, faces: u64, numbers: &str) -> Result<u32> {
         let exported = self.import.as_ref().and_then(|import| import.binding_parts(numbers));
-        if let Some(parts) = self.backend()?.mesh_parts(numbers).or(exported) {
-            return Ok(parts);
-        }
-        let tiles = match self.backend()?.tiling_basis()? {
-            TilingBasis::Recorded(tiles) => tiles,
-            TilingBasis::Resources(resources) => {
-                let (shape, tuning) = (&[faces.max(1)], GrainTuning::DEFAULT);
-                Chooser { shape, width: 1, sea_share: 1.0, resources, tuning, cells_max }.choose()
-            }
-        };
-        Ok(Grid::new(&tiles).count().min(faces) as u32)
+        let parts = (faces.isqrt() / 3).max(faces.div_ceil(PART_FACES_MAX)).clamp(1, PARTS_MAX);
+        Ok(self.backend()?.mesh_parts(numbers).or(exported).unwrap_or(parts as u32))
     }
 }
 

@@ -11,7 +11,7 @@ use openraft::storage::RaftLogStorage;
 use tokio::sync::watch;
 
 use crate::error::Fault;
-use crate::member::{Member, found, tail};
+use crate::member::{Member, found, mark, tail};
 use crate::raft::machine::Raft;
 use crate::raft::messages::{Joined, Request};
 use crate::raft::types::Vote;
@@ -141,8 +141,13 @@ async fn sound_catch_up_point(
 /// Runs beside Raft. Whenever this member is not a full voter under a live leader, it looks for a
 /// cluster to found or to join.
 pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> {
-    let (mut began, mut seemed_lost) = (Instant::now(), false);
+    let (mut began, mut seemed_lost, mut is_marked) = (Instant::now(), false, false);
     loop {
+        if let Some(founding) = member.founding().filter(|_| member.store.committed().is_some())
+            && !std::mem::replace(&mut is_marked, true)
+        {
+            mark::leave(member.config.clone(), founding);
+        }
         if member.is_settled() {
             member.set_waiting(None);
             (began, seemed_lost) = (Instant::now(), false);
@@ -177,15 +182,9 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
             waiting = Some(Waiting::ToBeAdded);
         } else if waiting == Some(Waiting::ToForm(Vec::new()))
             && !is_ordered
-            && !member.witnesses.foundings().is_empty()
+            && let Some(doubt) = found::doubt(member, &peer_reports)
         {
-            waiting = Some(Waiting::ForEarlierLog(member.witnesses.machines_knowing(|_| true)));
-        } else if waiting == Some(Waiting::ToForm(Vec::new()))
-            && !is_ordered
-            && member.config.awaits_node
-            && member.witnesses.connected_count() == 0
-        {
-            waiting = Some(Waiting::ForAnyNode);
+            waiting = Some(doubt);
         } else if let Some(founders) = peer_reports.founders() {
             if found::first_group(member, is_ordered).is_some_and(|it| member.adopt(it)) {
                 tracing::info!(?founders, "founding the cluster");

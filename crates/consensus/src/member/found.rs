@@ -2,9 +2,21 @@
 
 use std::time::SystemTime;
 
-use crate::GroupId;
-use crate::member::Member;
-use crate::rejoin::{Founding, Standing};
+use crate::member::{Member, mark};
+use crate::rejoin::{Founding, PeerReports, Standing};
+use crate::{GroupId, Waiting};
+
+/// Why members that are all blank may not be a new cluster.
+pub(super) fn doubt(member: &Member, peer_reports: &PeerReports) -> Option<Waiting> {
+    let mut knowing = member.witnesses.machines_knowing(|_| true);
+    let mut reports = [&peer_reports.own].into_iter().chain(peer_reports.others.values());
+    knowing.extend(reports.any(|it| it.has_founding_mark).then(|| mark::NAME.into()));
+    if !knowing.is_empty() {
+        return Some(Waiting::ForEarlierLog(knowing));
+    }
+    (member.config.awaits_node && member.witnesses.connected_count() == 0)
+        .then_some(Waiting::ForAnyNode)
+}
 
 /// The group that blank members may found now. Running nodes first get the time to tell of another.
 pub(super) fn first_group(member: &Member, is_ordered: bool) -> Option<Founding> {
@@ -20,6 +32,7 @@ pub(super) fn first_group(member: &Member, is_ordered: bool) -> Option<Founding>
 pub(super) fn ordered_group(member: &Member) -> Founding {
     let mut known = member.witnesses.foundings();
     known.extend(member.peer_groups.lock().values().flatten().chain(&member.founding()));
+    known.extend(member.marked_group);
     new_group(Standing::ordered_after(known.iter().map(|it| it.standing), wall_ms()))
 }
 

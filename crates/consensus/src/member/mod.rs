@@ -1,7 +1,7 @@
 //! One member's shared state, and the tasks that apply the rules of `rejoin` to `raft`.
 //!
 //! - `run`: starts the others, and follows Raft's state.
-//! - `admit`, `found`, `membership`, `recover`, `tail`: from start-up to being a voter.
+//! - `admit`, `found`, `mark`, `membership`, `recover`, `tail`: from start-up to being a voter.
 //! - `network`, `server`, `certify`: Raft's messages, held back until they may count.
 //! - `selection`, `peer_liveness`: the leader's choice of witnesses.
 //! - `distance`: how far a quorum is, for a leader on a slow network to give way.
@@ -11,6 +11,7 @@ mod admit;
 pub(crate) mod certify;
 mod distance;
 mod found;
+mod mark;
 pub(crate) mod membership;
 mod network;
 mod peer_liveness;
@@ -66,6 +67,8 @@ pub(crate) struct Member {
     /// Its identity was drawn in this run, so it has no past to forget.
     newborn: bool,
     has_damaged_log: bool,
+    /// The group that the cluster's folder named when this member started.
+    marked_group: Option<Founding>,
     /// Another log has entries that this run wrote, and does not remember.
     pub has_lost_memory: AtomicBool,
 }
@@ -84,6 +87,7 @@ impl Member {
         store.update_identity(id, |founding| founding.filter(|_| !blank));
         Self {
             has_damaged_log: store::folder::has_damaged_log(&config.dir),
+            marked_group: mark::read(&config),
             dialer: Dialer::new(config.access.clone()),
             witnesses: WitnessPool::new(config.timing.failure),
             config,
@@ -172,14 +176,15 @@ impl Member {
         self.peer_groups.lock().insert(address, founding);
     }
 
-    /// The controllers, and the machines of the nodes, that know of a log which this one must not
+    /// The controllers, nodes' machines and folder that know of a log which this one must not
     /// replace. While there are any, this member does not lead.
     pub fn rivals(&self) -> Vec<String> {
         let Some(ours) = self.founding() else { return Vec::new() };
         let peers = self.peer_groups.lock();
         let better = peers.iter().filter(|(_, it)| it.is_some_and(|it| it.outranks(ours)));
         let machines = self.witnesses.machines_knowing(|it| it.excludes(ours));
-        better.map(|(address, _)| address.clone()).chain(machines).collect()
+        let marked = self.marked_group.filter(|it| it.outranks(ours)).map(|_| mark::NAME.into());
+        better.map(|(address, _)| address.clone()).chain(machines).chain(marked).collect()
     }
 
     pub fn last_log_id(&self) -> Option<LogId> {
@@ -275,6 +280,14 @@ impl Member {
         }
     }
 
+    /// Two logs have different commands at this position. Only a leader that has forgotten the first
+    /// writes a second, so if that was this run, its log is the wrong one.
+    fn on_two_commands(&self, log_id: LogId) {
+        if self.history().position(log_id).is_some_and(|it| it.run == self.leadership.run()) {
+            self.has_lost_memory.store(true, Ordering::Relaxed);
+        }
+    }
+
     /// Whether the last election may still be waiting for a disk, and should not be disturbed.
     pub fn election_unsettled(&self) -> bool {
         self.store.election_unsettled() || self.is_recording_election.load(Ordering::Relaxed)
@@ -333,6 +346,7 @@ impl Member {
             committed,
             has_damaged_log: self.has_damaged_log,
             listed: self.config.controllers.iter().cloned().collect(),
+            has_founding_mark: self.marked_group.is_some(),
             has_caught_up: self.is_full_voter(),
             leading: matches!(self.current_sighting(), Sighting::Me { has_quorum: true, .. }),
         };

@@ -120,7 +120,11 @@ impl Channel {
         }
         let founding = self.member.founding().ok_or_else(|| unreachable("no cluster yet"))?;
         let history = self.member.history();
-        Ok(Request::Raft { to: self.id, founding, history, message: Box::new(message) })
+        let follows = match &message {
+            Message::Append(it) => it.prev_log_id.and_then(|id| self.member.store.fingerprint(id)),
+            _ => None,
+        };
+        Ok(Request::Raft { to: self.id, founding, history, follows, message: Box::new(message) })
     }
 
     /// Takes the reply out of its envelope.
@@ -134,6 +138,10 @@ impl Channel {
                 let seat = self.member.membership().get_node(&self.id).cloned();
                 self.member.note_peer(seat.unwrap_or_default().addr, Some(theirs));
                 Err(unreachable("a member of another group has that address now"))
+            }
+            Answer::OtherCommand(log_id) => {
+                self.member.on_two_commands(log_id);
+                Err(unreachable("the member has another command at one of this log's positions"))
             }
             Answer::OtherIdentity => {
                 self.certifier.on_wiped(self.id);

@@ -6,15 +6,15 @@ use bytes::Bytes;
 use openraft::raft::{StreamAppendResult, VoteRequest};
 use stencil_net::Connection;
 
-use crate::ReplaceError;
 use crate::error::Fault;
 use crate::member::membership::replace_voter;
 use crate::member::{Member, tail};
 use crate::raft::link::TIMEOUT;
 use crate::raft::machine::Raft;
 use crate::raft::messages::{Answer, Joined, Message, Request};
-use crate::raft::types::{Image, Snapshot, Types};
+use crate::raft::types::{Image, Snapshot, Types, entry_fingerprint};
 use crate::rejoin::History;
+use crate::{LogId, ReplaceError};
 
 /// How long a snapshot's sender may be silent.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -45,7 +45,7 @@ pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result
                 }
                 connection.send(&tail::read(member, first, last).await?).await?;
             }
-            Request::Raft { to, founding, history, message } => {
+            Request::Raft { to, founding, history, follows, message } => {
                 if let Some(ours) = member.founding().filter(|ours| ours.outranks(founding)) {
                     connection.send(&Answer::<()>::OtherGroup(ours)).await?;
                     return Err("the message is from a log that has been given up".into());
@@ -62,10 +62,28 @@ pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result
                 if member.has_diverged_from(&message, &history) {
                     return Err("the leader lacks commits that this member holds".into());
                 }
+                if let Some(log_id) = first_mismatch(member, &message, follows) {
+                    member.on_two_commands(log_id);
+                    connection.send(&Answer::<()>::OtherCommand(log_id)).await?;
+                    return Err(
+                        "the leader has another command at one of this log's positions".into()
+                    );
+                }
                 answer(member, raft, *message, &history, &mut connection).await?;
             }
         }
     }
+}
+
+/// Where this log holds another command than the leader's, which Raft would take to be the same.
+fn first_mismatch(member: &Member, message: &Message, follows: Option<u64>) -> Option<LogId> {
+    let Message::Append(request) = message else { return None };
+    let last = member.store.last_log_id();
+    let repeated = request.entries.iter().take_while(|it| Some(it.log_id) <= last);
+    let theirs = repeated.map(|it| (it.log_id, entry_fingerprint(it)));
+    request.prev_log_id.zip(follows).into_iter().chain(theirs).find_map(|(log_id, theirs)| {
+        member.store.fingerprint(log_id).is_some_and(|ours| ours != theirs).then_some(log_id)
+    })
 }
 
 async fn answer(

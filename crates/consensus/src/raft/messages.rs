@@ -22,8 +22,15 @@ pub(crate) enum Request {
     /// Asks the member `of` for its entries from the index `first` up to `last`. Answered with one batch of them.
     Entries { of: MemberId, first: u64, last: LogId },
     /// For one identity only: its successor at the same address must not answer for it.
-    /// Answered with an [`Answer`]. `history` is that of the sender's whole log.
-    Raft { to: MemberId, founding: Founding, history: History, message: Box<Message> },
+    /// Answered with an [`Answer`]. `history` is that of the sender's whole log. `follows` is the
+    /// fingerprint of the entry that those of a [`Message::Append`] follow.
+    Raft {
+        to: MemberId,
+        founding: Founding,
+        history: History,
+        follows: Option<u64>,
+        message: Box<Message>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,6 +82,8 @@ pub(crate) enum Answer<R> {
     OtherIdentity,
     /// The holder of this address belongs to this other group.
     OtherGroup(Founding),
+    /// The member holds another command than the sender at this position.
+    OtherCommand(LogId),
 }
 
 #[derive(Serialize, Deserialize)]

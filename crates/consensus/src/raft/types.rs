@@ -4,6 +4,7 @@ use bytes::Bytes;
 use derive_more::Display;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::rejoin::{History, WitnessLists};
 use crate::{MemberId, RunId, Seat, Term};
@@ -36,11 +37,22 @@ impl Record {
 }
 
 const OVERHEAD_BYTES: usize = 128;
+const FINGERPRINT_BYTES: usize = 1024;
 
 pub(crate) fn entry_weight(entry: &Entry) -> usize {
     match &entry.payload {
         openraft::EntryPayload::Normal(record) => record.weight(),
         _ => OVERHEAD_BYTES,
+    }
+}
+
+/// Tells apart two commands at one position. It reads only their start, which has the time of each.
+pub(crate) fn entry_fingerprint(entry: &Entry) -> u64 {
+    match &entry.payload {
+        openraft::EntryPayload::Normal(Record::Command { bytes, .. }) => {
+            xxh3_64_with_seed(&bytes[..bytes.len().min(FINGERPRINT_BYTES)], bytes.len() as u64)
+        }
+        _ => 0,
     }
 }
 

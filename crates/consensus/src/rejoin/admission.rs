@@ -32,6 +32,8 @@ pub struct Report {
     pub committed: Option<Position>,
     /// It has set a damaged log aside, so a cluster has existed even if every member is blank.
     pub has_damaged_log: bool,
+    /// When it started, a file outside its folder said that the cluster has had a log.
+    pub has_founding_mark: bool,
     /// The controllers that it was started with.
     pub listed: BTreeSet<Address>,
     /// It votes, so its disk has been checked since it started.

@@ -60,6 +60,8 @@ pub struct Config {
     pub starts_afresh: bool,
     /// Whether its nodes are witnesses. Those that a benchmark only pretends to run are not.
     pub has_witnesses: bool,
+    /// Where to note that the cluster has a log. It should not be on the disk of `dir`.
+    pub founding_mark: Option<PathBuf>,
 }
 
 /// Why a controller stopped.
@@ -116,6 +118,7 @@ pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), Serv
         only_joins,
         starts_afresh,
         has_witnesses,
+        founding_mark,
         ..
     } = config;
     let process = Process {
@@ -134,6 +137,7 @@ pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), Serv
     config.timing.lease = Duration::from_millis(timeouts.leader_lease_ms());
     config.timing.failure = Duration::from_millis(timeouts.failure_ms());
     (config.machine, config.awaits_node) = (machine.0, has_witnesses);
+    config.founding_mark = founding_mark;
     let mut reopened: Option<Instant> = None;
     loop {
         let (log, updates) = thread.handle.spawn(Log::open(config.clone())).await??;

@@ -8,6 +8,7 @@ mod invariants;
 mod job;
 mod job_ids;
 mod keys;
+mod later_jobs;
 mod parts;
 mod requests;
 mod shelf;
@@ -249,7 +250,8 @@ impl State {
             && let Some(job) = self.live.remove(&id)
         {
             self.shelve(&job, cx);
-            self.ended.push_back(Arc::new(job.retire(cx)));
+            let needs_record = self.cannot_be_recomputed(&job);
+            self.ended.push_back(Arc::new(job.retire(needs_record, cx)));
             self.forget_ended();
         }
     }

@@ -36,6 +36,15 @@ fn stalled(every_ms: Option<u64>) -> (World, Driver) {
     (world, driver)
 }
 
+/// A job that is never short of work, and has saved a checkpoint.
+fn saved() -> (World, Driver) {
+    let (mut world, mut driver) = slow(None);
+    driver.iterate(&mut world, 20 * CAP_ITERATIONS);
+    world.run(2 * CAP_MS);
+    assert!(world.job("job").checkpoint.is_some());
+    (world, driver)
+}
+
 /// The machine of that disk has no worker, so its loss causes no rollback, which would end the checkpoint.
 fn stalled_by_a_spare_machine() -> (World, Driver) {
     let mut world = World::new(3);
@@ -85,48 +94,6 @@ fn a_late_checkpoint_holds_the_job_back_across_a_failover_and_says_so() {
     sync(&mut world);
     assert!(most_unsaved(&mut world, 3 * CAP_MS) <= CAP_ITERATIONS);
     assert!(world.job("job").iteration.0 > held_at.0 + CAP_ITERATIONS && !is_held(&mut world));
-}
-
-#[test]
-fn a_job_keeps_its_cap_while_a_disk_is_full_or_hung_and_goes_on_once_that_is_mended() {
-    for (fault, fails_over) in ["is full", "hangs", "hangs on reading"]
-        .into_iter()
-        .flat_map(|it| [(it, false), (it, true)])
-    {
-        let (mut world, mut driver) = stalled(None);
-        let is_full = fault == "is full";
-        if fault == "hangs on reading" {
-            world.machines[1].is_slow_to_read = true;
-            sync(&mut world);
-            while world.machines[1].verifications.is_empty() {
-                world.run(TICK_MS);
-            }
-        }
-        (world.machines[1].is_full, world.machines[1].is_hung) = (is_full, !is_full);
-        world.machines[1].unsynced = (!is_full).then(Vec::new);
-        if fails_over {
-            world.run(TICK_MS);
-            world.fail_over();
-        }
-        assert!(most_unsaved(&mut world, 50_000) <= CAP_ITERATIONS, "{fault}");
-        driver.listen(&mut world);
-        let cause = if is_full { "the disk is full" } else { "has stopped answering" };
-        assert!(fails_over || driver.has_heard(cause), "{fault}");
-        let Reply::Why(why) = world.ask(Request::Why("job".into())) else { panic!() };
-        assert!(why.contains("is held back") && why.contains("add a machine"), "{why}");
-        let events = world.events("job");
-        let failures =
-            events.iter().filter(|it| matches!(it.kind, EventKind::CheckpointFailed { .. }));
-        assert!(failures.count() < 100, "it tries again without a rest");
-
-        let held_at = world.job("job").iteration.0;
-        let machine = &mut world.machines[1];
-        (machine.is_full, machine.is_hung, machine.is_slow_to_read) = (false, false, false);
-        machine.unsynced.get_or_insert_default();
-        sync(&mut world);
-        assert!(most_unsaved(&mut world, 4 * CAP_MS) <= CAP_ITERATIONS, "{fault}");
-        assert!(world.job("job").iteration.0 > held_at + CAP_ITERATIONS, "{fault}");
-    }
 }
 
 #[test]
@@ -250,10 +217,6 @@ fn a_job_is_not_held_for_a_checkpoint_whose_third_machine_has_gone() {
         world.machines[1].unsynced = Some(Vec::new());
         assert!(most_unsaved(&mut world, 2 * CAP_MS) <= CAP_ITERATIONS && is_held(&mut world));
         assert!(world.rollbacks("job").is_empty());
-
-        // Now that the job has saved, the cap stays.
-        world.machines[1].is_up = false;
-        assert!(most_unsaved(&mut world, 3 * CAP_MS) <= CAP_ITERATIONS && is_held(&mut world));
     }
 }
 
@@ -469,10 +432,90 @@ fn a_job_is_saved_where_its_ranks_stopped_though_the_recall_is_lost_with_its_lea
 }
 
 #[test]
+fn a_last_export_does_not_wait_for_recalled_blocks() {
+    let (mut world, _driver, position) = stuck_with_leases();
+    world.ask(super::exports::export(9001, "/last", stencil_protocol::client::Exporting::Last));
+    stop_at(&mut world, position);
+    world.machines.iter_mut().for_each(|it| it.worker.is_instant = true);
+    world.run(2 * CAP_MS);
+    let job = world.job("job");
+    assert_eq!((job.iteration.0, job.checkpoint.map(|it| it.0)), (5002, Some(5002)));
+}
+
+#[test]
 fn only_a_leased_block_is_recalled() {
     let (mut world, _driver, position) = stuck_with_leases();
     for wrong in [0, position.0 - 1, position.0 + 10_000] {
         stop_at(&mut world, Position(wrong));
     }
     assert_eq!(recalls(&world), 0);
+}
+
+#[test]
+fn a_job_goes_on_once_checkpoints_keep_failing() {
+    let (mut world, mut driver) = stalled(None);
+    world.run(2 * CAP_MS);
+    world.machines[1].is_full = true;
+    sync(&mut world);
+    assert!(most_unsaved(&mut world, 5 * CAP_MS) > CAP_ITERATIONS);
+    driver.listen(&mut world);
+    assert!(driver.has_heard("the disk is full") && !is_held(&mut world));
+}
+
+#[test]
+fn a_hung_disk_that_nothing_can_replace_holds_the_job_for_less_than_a_minute() {
+    for hangs_on_reading in [false, true] {
+        let (mut world, mut driver) = stalled(None);
+        if hangs_on_reading {
+            world.machines[1].is_slow_to_read = true;
+            sync(&mut world);
+            while world.machines[1].verifications.is_empty() {
+                world.run(TICK_MS);
+            }
+            world.machines[1].unsynced = Some(Vec::new());
+        }
+        world.machines[1].is_hung = true;
+        assert!(most_unsaved(&mut world, 30_000) <= CAP_ITERATIONS);
+        assert!(most_unsaved(&mut world, 20_000) > CAP_ITERATIONS, "{hangs_on_reading}");
+        driver.listen(&mut world);
+        assert!(driver.has_heard("has stopped answering"));
+
+        // The cap returns with the disk.
+        (world.machines[1].is_hung, world.machines[1].is_slow_to_read) = (false, false);
+        sync(&mut world);
+        driver.iterate(&mut world, 10 * CAP_ITERATIONS);
+        world.run(3 * CAP_MS);
+        world.machines[1].unsynced = Some(Vec::new());
+        assert!(most_unsaved(&mut world, 2 * CAP_MS) <= CAP_ITERATIONS, "{hangs_on_reading}");
+        assert!(is_held(&mut world));
+    }
+}
+
+#[test]
+fn a_new_leader_does_not_hold_a_job_that_cannot_save() {
+    for is_full in [false, true] {
+        let (mut world, _driver) = stalled(None);
+        sync(&mut world);
+        world.run(CAP_MS / 8);
+        (world.machines[1].is_full, world.machines[1].is_hung) = (is_full, !is_full);
+        world.machines[1].unsynced = (!is_full).then(Vec::new);
+        world.fail_over();
+        assert!(most_unsaved(&mut world, 50_000) > CAP_ITERATIONS, "{is_full}");
+    }
+}
+
+/// A provisional checkpoint would keep the cap, but the loss of its holders could strand the job.
+#[test]
+fn a_job_with_no_third_disk_says_that_it_passes_its_cap_and_outlives_the_other_two() {
+    for is_full in [false, true] {
+        let (mut world, _driver) = saved();
+        (world.machines[1].is_full, world.machines[1].is_up) = (is_full, is_full);
+        assert!(most_unsaved(&mut world, 5 * CAP_MS) > 2 * CAP_ITERATIONS, "{is_full}");
+        assert!(format!("{:?}", world.events("job")).contains("beyond its cap"), "{is_full}");
+        assert!(!world.controller.snapshot().live[&JobId(0)].checkpoints.is_provisional());
+        let saved = world.job("job").checkpoint.unwrap();
+        world.machines.iter_mut().enumerate().for_each(|(index, it)| it.is_up = index == 1);
+        world.run(60_000);
+        assert_eq!(world.rollbacks("job").last().map(|it| it.0), Some(saved.0), "{is_full}");
+    }
 }

@@ -11,7 +11,7 @@ use super::*;
 use crate::Command;
 use crate::state::{Ask, Exported, JobOp, Op};
 
-fn export(key: u128, folder: &str, how: Exporting) -> Request {
+pub(super) fn export(key: u128, folder: &str, how: Exporting) -> Request {
     Request::Export {
         key: RetryKey(key),
         name: "job".into(),

@@ -22,6 +22,7 @@ mod new_leader;
 mod old_logs;
 mod ownership;
 mod patches;
+mod prints;
 mod stalls;
 mod statements;
 mod stores;

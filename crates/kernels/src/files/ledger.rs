@@ -10,11 +10,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use stencil_model::files::{FileChange, FileUse, Lineage, Prior, Undoing, Version};
+use stencil_model::results::ExportedResults;
 use stencil_model::{PartitionId, Task};
 use stencil_paths::{Access, Answer, HASHED_BYTES_MAX, Versions};
 
 use super::copy::is_writable;
 use super::fence::AttemptCheck;
+use super::marker::{Asked, Marker};
 use super::overlay::Originals;
 use super::rollback::is_folder;
 use super::spans::{Count, OpenSpan};
@@ -37,6 +39,8 @@ pub struct JobFiles {
     undo: Arc<undo::Shared>,
     /// One more than the attempt whose tasks must first undo the changes of earlier ones, or zero.
     unrestored: AtomicU64,
+    exported_results: Mutex<ExportedResults>,
+    marker: Marker,
 }
 
 impl JobFiles {
@@ -45,6 +49,10 @@ impl JobFiles {
         if !undoing.folders.is_empty() {
             self.unrestored.store(u64::from(attempt) + 1, Relaxed);
         }
+    }
+
+    pub fn protect_from_set_up(&self, results: &ExportedResults) {
+        self.exported_results.lock().clone_from(results);
     }
 
     /// Whether the job's kernels can serve this next attempt, as they then will.
@@ -124,6 +132,20 @@ impl Context {
         undo.fence.confirm_if_stale(undo.lineage)?;
         // If it is closed already, the call is better diverted than left to fail.
         gate.check().map(|()| Answer::Through(gate))
+    }
+
+    /// Whether this call could destroy a result that the job's export names.
+    pub fn endangers_export(&self, access: Access, path: &Path) -> bool {
+        let is_removal = matches!(access, Access::Remove | Access::MoveAway);
+        let (results, path) = (&self.job.exported_results, path.to_string_lossy());
+        (is_removal || matches!(access, Access::Replace | Access::Update))
+            && results.lock().is_at_stake(&path, is_removal, stencil_paths::size_of_data)
+    }
+
+    /// Copies such a result out of the way, if the exported set-up wrote it too. Says whether it has.
+    pub fn set_result_aside(&mut self, path: &Path) -> io::Result<bool> {
+        let version = self.job.exported_results.lock().of_set_up(&path.to_string_lossy());
+        self.undo.as_mut().filter(|_| version.is_some()).map_or(Ok(false), |it| it.set_aside(path))
     }
 
     pub fn hold(&mut self, path: &Path) -> io::Result<()> {
@@ -235,7 +257,10 @@ enum Effect {
 struct Entry {
     /// What was there before the task changed it.
     original: Version,
+    /// Whether nothing was. A link that leads nowhere has no version either.
+    was_vacant: bool,
     found: Option<Version>,
+    asked: Asked,
     effect: Effect,
     /// Whether this task made the copy by which the path would be put back.
     has_made_copy: bool,
@@ -255,8 +280,9 @@ pub struct Ledger {
     entries: BTreeMap<PathBuf, Entry>,
     /// The folder that the last call has begun to rename.
     moving: Option<PathBuf>,
-    /// Whether the task has started a process, which may add to a log uncounted.
-    pub has_programs: bool,
+    /// Whether it may have added to a log uncounted: through a process that it has started, or a
+    /// descriptor that it still had open when it was stopped or fenced.
+    pub has_uncounted: bool,
 }
 
 impl Ledger {
@@ -276,10 +302,14 @@ impl Ledger {
         }
         let rewrites =
             matches!(access, Access::Update | Access::Replace | Access::MoveAway | Access::Remove);
+        let call = access;
         let access = if is_futile(access, path) { Access::Look } else { access };
         originals.iter_mut().for_each(|it| it.note(access, path));
         self.enter(access, path, context)?;
-        self.entries.get_mut(path).into_iter().for_each(|it| it.was_to_be_rewritten |= rewrites);
+        if let Some(entry) = self.entries.get_mut(path) {
+            entry.was_to_be_rewritten |= rewrites;
+            entry.asked = entry.asked.after(call);
+        }
         match (self.moving.take(), access) {
             (_, Access::MoveAway) if is_folder(path) => self.moving = Some(path.into()),
             (Some(folder), Access::Replace) => self.move_contents(&folder, path, context)?,
@@ -305,11 +335,11 @@ impl Ledger {
     fn enter(&mut self, access: Access, path: &Path, context: &mut Context) -> io::Result<()> {
         let Context { job, undo, .. } = context;
         let entry = self.entries.entry(path.into()).or_insert_with(|| {
-            Entry::new(
-                job.versions.of(path, Access::Look),
-                undo.as_mut().and_then(|it| it.prior(path)),
-            )
+            let original = job.versions.of(path, Access::Look);
+            let entry = Entry::new(original, undo.as_mut().and_then(|it| it.prior(path)));
+            Entry { was_vacant: entry.was_vacant && !is_there(path), ..entry }
         });
+        let found_earlier = entry.found;
         let reads = matches!(access, Access::List | Access::Read | Access::Run | Access::MoveAway);
         let is_vague = matches!(entry.original, Version::File { .. } | Version::Folder);
         if (reads || access == Access::Update) && is_vague && entry.effect < Effect::Updated {
@@ -342,7 +372,12 @@ impl Ledger {
             Access::Update => Effect::Updated,
             Access::Replace | Access::MoveAway | Access::Remove => Effect::Replaced,
         };
-        let is_new_folder = effect == Effect::MadeFolder && entry.original == Version::Absent;
+        let is_first_change = effect >= Effect::Appended && entry.effect < Effect::Appended;
+        if let Some(undo) = undo.as_ref().filter(|_| is_first_change && !entry.has_appended) {
+            let seen = (entry.original, found_earlier, entry.asked);
+            job.marker.before_change((access, path), seen, undo.lineage, &job.versions);
+        }
+        let is_new_folder = effect == Effect::MadeFolder && entry.was_vacant;
         let begins_span = effect == Effect::Appended && entry.effect < effect;
         let adjusts = access == Access::Adjust && entry.effect < Effect::Replaced;
         let is_copied = effect >= Effect::Updated || is_new_folder;
@@ -403,6 +438,11 @@ impl Ledger {
         self.entries.contains_key(path)
     }
 
+    /// Whether the task has read what was at the path before it.
+    pub fn has_read(&self, path: &Path) -> bool {
+        self.entries.get(path).is_some_and(|it| it.found.is_some_and(Version::was_read))
+    }
+
     /// Whether the task has done more to the path than append.
     pub fn has_rewritten(&self, path: &Path) -> bool {
         self.entries.get(path).is_some_and(|it| it.effect >= Effect::Updated)
@@ -421,7 +461,7 @@ impl Ledger {
     fn sync(&self) -> Result<(), String> {
         let mut changed = BTreeSet::new();
         for (path, entry) in &self.entries {
-            let is_new = entry.original == Version::Absent && entry.effect > Effect::None;
+            let is_new = entry.was_vacant && entry.effect > Effect::None;
             if is_new && !is_there(path) {
                 continue;
             }
@@ -453,7 +493,7 @@ impl Ledger {
         }
         let mut all: Vec<Noted> = Vec::new();
         for (path, mut entry) in self.entries {
-            entry.end_span(&path, !self.has_programs);
+            entry.end_span(&path, !self.has_uncounted && !context.is_lost());
             let (found, change) = entry.outcome(&path, &context.job.versions);
             // A copy of an unchanged file could only undo what someone else does to it.
             let is_as_it_was = matches!(change, None | Some(FileChange::Temporary));
@@ -484,7 +524,9 @@ impl Entry {
     fn new(original: Version, prior: Option<Prior>) -> Self {
         Self {
             original,
+            was_vacant: original == Version::Absent,
             found: None,
+            asked: Asked::Never,
             effect: Effect::None,
             has_made_copy: false,
             was_to_be_rewritten: false,
@@ -521,7 +563,7 @@ impl Entry {
                 (self.found, None)
             }
             _ if is_there(path) => (self.found, Some(FileChange::Written)),
-            _ if self.original == Version::Absent => (None, Some(FileChange::Temporary)),
+            _ if self.was_vacant => (None, Some(FileChange::Temporary)),
             _ => (self.found, Some(FileChange::Removed)),
         }
     }

@@ -4,6 +4,7 @@
 //! Each thread that runs tasks has an [observer](stencil_paths::Observer). Native kernels, the
 //! thread's Python host and their programs all report to it, and a [monitor] answers them.
 
+mod claim;
 mod copy;
 mod fence;
 #[cfg(any(test, fuzzing))]
@@ -11,6 +12,7 @@ mod fence;
 pub mod fuzzing;
 mod kept;
 mod ledger;
+mod marker;
 mod monitor;
 mod observed;
 mod overlay;

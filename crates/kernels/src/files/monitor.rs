@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use stencil_forensics::tripwire;
 use stencil_model::files::Lineage;
+use stencil_model::results::is_past_set_up;
 use stencil_model::{KernelError, PartitionId, Schema};
 use stencil_paths::{Access, Answer, Call, Notice};
 
@@ -22,6 +23,7 @@ use super::programs::Programs;
 use super::refusal::naming;
 use super::repeat::Repeat;
 use super::request::FileRequest;
+use super::stores;
 
 /// A program whose output has been read may need a moment more to exit.
 const EXIT_TIME_MAX: Duration = Duration::from_secs(2);
@@ -159,7 +161,13 @@ impl Monitor {
     fn on_addition(&mut self, path: &Path, is_made: bool) -> bool {
         // Between tasks, only a host that is ending writes.
         if self.schema.is_none() || self.trial.is_some() || !self.context.is_log(path) {
-            return self.context.is_log_of_replaced(path);
+            // A file that this task has made is its own, even if that name was a log before.
+            let is_own = self.ledgers().any(|it| it.has_rewritten(path));
+            return if is_own {
+                self.is_late_write(path)
+            } else {
+                self.context.is_log_of_replaced(path)
+            };
         }
         let mut plain = self.context.without_undo();
         let (ledger, context) = match &mut self.set_up {
@@ -177,6 +185,11 @@ impl Monitor {
             self.refuse(naming(path, error).to_string());
         }
         self.context.is_lost() && self.context.retire_kernels()
+    }
+
+    /// Whether the task is lost, and so may write no more to this file of its own.
+    fn is_late_write(&mut self, path: &Path) -> bool {
+        self.context.allow_change(Access::Update, path).is_err() && self.context.ask_if_lost()
     }
 
     fn answer_unless_lost(&mut self, access: Access, path: &Path) -> std::io::Result<Answer> {
@@ -200,6 +213,22 @@ impl Monitor {
         let answer = self.answer(access, path)?;
         if answer != Answer::Proceed || !access.is_change() {
             return Ok(answer);
+        }
+        // What a task makes of a later step's contents is not what it made in the exported job.
+        if self.context.endangers_export(access, path)
+            && !self.schema().is_none_or(is_past_set_up)
+            && (access == Access::Replace
+                && self.ledger.has_read(path)
+                && !stencil_paths::is_opened_to_replace(path)
+                || !self.context.set_result_aside(path)?)
+        {
+            self.refuse(format!(
+                "the job is being resumed, so its set-up may not remove or overwrite `{}`: that \
+                 holds results from before the export. Write it only if it does not exist, or move \
+                 it away, and resume again",
+                path.display()
+            ));
+            return Ok(Answer::Deny(libc::EACCES));
         }
         if self.has_unseen_changes {
             self.context.hold(path)?;
@@ -242,7 +271,7 @@ impl Monitor {
     pub fn on_notice(&mut self, notice: Notice<'_>, pid: u32) -> bool {
         self.has_news = true;
         if let Notice::Starting(_) | Notice::Child(_) = notice {
-            self.ledgers().for_each(|it| it.has_programs = true);
+            self.ledgers().for_each(|it| it.has_uncounted = true);
         }
         match notice {
             Notice::Starting(program) => self.programs.expect(program),
@@ -354,10 +383,13 @@ impl Monitor {
         self.why_lost = why;
     }
 
-    pub fn begin_set_up(&mut self, key: u64, occasion: Occasion) {
+    fn schema(&self) -> Option<&Schema> {
         // SAFETY: `run_task` borrows it for as long as it is set, and unsets it under the lock.
-        let schema = self.schema.map(|at| unsafe { &*std::ptr::with_exposed_provenance(at) });
-        let kept = schema.filter(|_| occasion != Occasion::Launch);
+        self.schema.map(|at| unsafe { &*std::ptr::with_exposed_provenance(at) })
+    }
+
+    pub fn begin_set_up(&mut self, key: u64, occasion: Occasion) {
+        let kept = self.schema().filter(|_| occasion != Occasion::Launch);
         let kept = kept.and_then(|schema| KeptFiles::find(schema, key));
         let ledger = kept.is_none().then(Ledger::default);
         let repeat =
@@ -368,6 +400,7 @@ impl Monitor {
     /// Returns why the call's effects cannot be trusted, if they cannot.
     pub fn end_set_up(&mut self, is_once: bool) -> Option<String> {
         let SetUp { key, ledger, repeat, is_muted, .. } = self.set_up.take()?;
+        self.stamp_mapped();
         let noted = ledger.into_iter().flat_map(|it| it.finish(&mut self.context));
         let noted = noted.filter(|it| repeat.is_none() || !it.is_change());
         self.noted.extend(noted.map(|it| it.of_set_up(key, is_once)));
@@ -422,6 +455,14 @@ impl Monitor {
         self.originals.as_ref().is_some_and(|it| !it.are_complete())
     }
 
+    /// In tmpfs, a store through a mapping may move none of the times by which hashes are remembered.
+    fn stamp_mapped(&self) {
+        for path in self.mapped.iter().map(|it| &it.1).filter(|it| stores::is_in_memory(it)) {
+            // It changes only the time of the last change, and any account may do it.
+            _ = std::os::unix::fs::chown(path, None, None);
+        }
+    }
+
     /// Judges the task, which has had this `outcome`, and returns what it has used.
     fn finish<T>(
         &mut self,
@@ -437,6 +478,7 @@ impl Monitor {
                 path.display()
             );
         }
+        self.stamp_mapped();
         for (pid, path) in take(&mut self.mapped) {
             if self.ledger.has_rewritten(&path)
                 && !self.exempt.contains(&path)
@@ -445,6 +487,7 @@ impl Monitor {
                 self.held.get_or_insert(path);
             }
         }
+        self.ledger.has_uncounted |= outcome.is_err();
         let of_programs = take(&mut self.programs).finish();
         let mut noted = take(&mut self.noted);
         noted.extend(take(&mut self.ledger).finish(&mut self.context));

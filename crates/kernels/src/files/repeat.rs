@@ -14,6 +14,7 @@ use stencil_model::files::Version;
 use stencil_paths::{Access, Answer, Versions};
 use tempfile::TempDir;
 
+use super::claim::Claim;
 use super::kept::{Kept, KeptFiles};
 use super::overlay::{Overlay, copy_tree, private_folder};
 
@@ -25,7 +26,9 @@ pub struct Repeat {
     listings: Vec<Overlay>,
     /// The real paths that this call has made.
     made: BTreeSet<PathBuf>,
-    /// The one of those that the last call has begun to rename.
+    /// They keep other processes from making the same files meanwhile.
+    claims: Vec<Claim>,
+    /// The path of `made` that the last call has begun to rename.
     moving: Option<PathBuf>,
     /// Where such paths have gone instead, if their new names were private.
     discarded: Vec<TempDir>,
@@ -68,7 +71,10 @@ impl Repeat {
         }
         let is_private = self.overlay.private(path).is_some();
         let is_known = access == Access::Append || self.kept.get(path).is_some();
-        if access.is_change() && !(is_private || path.exists() || (is_muted && is_known)) {
+        if access.is_change()
+            && !(is_private || path.exists() || (is_muted && is_known))
+            && (access == Access::MakeFolder || self.claim(path))
+        {
             self.made.insert(path.into());
             return Ok(Answer::Proceed);
         }
@@ -82,6 +88,13 @@ impl Repeat {
             }
             (answer, _) => Ok(answer),
         }
+    }
+
+    /// Whether this call may make the file. If two did, one could rename or remove the other's.
+    fn claim(&mut self, path: &Path) -> bool {
+        let Some(claim) = Claim::take(path) else { return false };
+        self.claims.push(claim);
+        !path.exists()
     }
 
     fn has_made(&self, path: &Path) -> bool {
@@ -139,4 +152,19 @@ fn link_names(names: &[u8], real: &Path, private: &Path) -> io::Result<()> {
     let mut names =
         names.split(|&it| it == b'/').filter(|it| !it.is_empty()).map(OsStr::from_bytes);
     names.try_for_each(|name| std::os::unix::fs::symlink(real.join(name), private.join(name)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_one_of_two_calls_at_a_time_makes_the_real_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let (draft, versions) = (folder.path().join("draft"), Versions::default());
+        let make = |it: &mut Repeat| it.answer(Access::Replace, &draft, false, &versions).unwrap();
+        let mut first = Repeat::default();
+        assert_eq!(make(&mut first), Answer::Proceed);
+        assert!(matches!(make(&mut Repeat::default()), Answer::Redirect(_)));
+    }
 }

@@ -62,6 +62,7 @@ impl<'a> Rollback<'a> {
                 plan.read(place).or_else(|error| if is_obsolete { Ok(()) } else { Err(error) })?;
             }
         }
+        plan.join_hard_links();
         for (path, notes) in &mut plan.paths {
             notes.copies.sort_by_key(|it| it.trailer.serial);
             notes.attributes.sort_by_key(|it| it.trailer.serial);
@@ -73,6 +74,29 @@ impl<'a> Rollback<'a> {
             }
         }
         Ok(plan)
+    }
+
+    /// Gives one name of a file the notes on its contents that were made under its others.
+    fn join_hard_links(&mut self) {
+        let mut names = BTreeMap::<u64, Vec<PathBuf>>::new();
+        for (path, notes) in &self.paths {
+            let status = path.symlink_metadata().ok().filter(|it| it.is_file() && it.nlink() > 1);
+            let is_of = |copy: &Copy, now: u64| matches!(copy.trailer.original, Original::File { inode, .. } if inode == now);
+            if let Some(inode) = status.map(|it| it.ino())
+                && notes.copies.iter().all(|it| is_of(it, inode))
+            {
+                names.entry(inode).or_default().push(path.clone());
+            }
+        }
+        for (first, others) in names.values().filter_map(|it| it.split_first()) {
+            for other in others {
+                let Notes { copies, spans, .. } = self.paths.entry(other.clone()).or_default();
+                let (copies, spans) = (std::mem::take(copies), std::mem::take(spans));
+                let joined = self.paths.entry(first.clone()).or_default();
+                joined.copies.extend(copies);
+                joined.spans.extend(spans);
+            }
+        }
     }
 
     fn read(&mut self, place: PathBuf) -> io::Result<()> {
@@ -182,7 +206,8 @@ impl<'a> Rollback<'a> {
         }
         let is_first =
             |it: &Span| copies.first().is_none_or(|copy| it.serial <= copy.trailer.serial);
-        match tail(due.filter(is_first).collect(), copies.is_empty())? {
+        let undone = Vec::from_iter(due.filter(is_first));
+        match tail(undone.clone(), copies.is_empty())? {
             Tail::Clean => Ok(()),
             Tail::Mixed => stores::note_repeats(self.store, self.gate, path),
             Tail::Theirs { from, is_certain } => {
@@ -190,7 +215,12 @@ impl<'a> Rollback<'a> {
                     let what = "something else may have added to it too; the end that is cut off";
                     self.set_aside(path, from.unwrap_or(0), what)?;
                 }
-                self.cut(path, from, has_writer)
+                self.cut(path, from, has_writer)?;
+                // A huge file is known by its time.
+                if let Some(time) = from.and_then(|len| spans::time_at(&undone, len)) {
+                    _ = File::open(self.gate.to(path)).and_then(|it| it.set_modified(time));
+                }
+                Ok(())
             }
         }
     }
@@ -199,8 +229,7 @@ impl<'a> Rollback<'a> {
     /// another, unless someone else has it open too, and would be left with the old one.
     fn cut(&self, path: &Path, len: Option<u64>, has_writer: bool) -> io::Result<()> {
         let (gated, status) = (self.gate.to(path), path.metadata()?);
-        let stays = (len.is_some() && !has_writer)
-            || status.nlink() > 1
+        let stays = len.is_some() && (!has_writer || status.nlink() > 1)
             || !path.parent().is_some_and(is_writable)
             || self.held.iter().any(|it| path == it)
             || self.held_here.contains(path);
@@ -242,15 +271,8 @@ impl<'a> Rollback<'a> {
 
     /// Copies what may not be the job's work out of the way of a replay, and says where it is.
     fn set_aside(&self, path: &Path, from: u64, what: &str) -> io::Result<()> {
-        let kept = self.store.with_file_name(format!(".stencil-kept-{:016x}", self.lineage.job));
-        let generation = kept.join(Generation::name(self.lineage));
-        let folder = generation.join(name_for(path.parent().unwrap_or(path)));
-        let place = folder.join(path.file_name().unwrap_or_default());
-        stores::make_folder(&kept, &folder)?;
-        let mut source = File::open(path)?;
-        source.seek(SeekFrom::Start(from))?;
-        io::copy(&mut source, &mut File::create(self.gate.to(&place))?)?;
-        sync_changes([&*place, &folder, &generation, &kept])?;
+        let place = place_aside(self.store, self.lineage, path);
+        copy_aside(path, from, self.gate, &place)?;
         eprintln!(
             "warning: a task that wrote `{}` must run again, but {what} is kept as `{}`",
             path.display(),
@@ -258,6 +280,25 @@ impl<'a> Rollback<'a> {
         );
         Ok(())
     }
+}
+
+/// Where a version of `path` is kept for the user. Stencil never deletes it.
+pub fn place_aside(store: &Path, lineage: Lineage, path: &Path) -> PathBuf {
+    store
+        .with_file_name(format!(".stencil-kept-{:016x}", lineage.job))
+        .join(Generation::name(lineage))
+        .join(name_for(path.parent().unwrap_or(path)))
+        .join(path.file_name().unwrap_or_default())
+}
+
+/// Copies the bytes of `path` that begin at `from` to such a `place`, durably.
+pub fn copy_aside(path: &Path, from: u64, gate: &Gate, place: &Path) -> io::Result<()> {
+    let changed = Vec::from_iter(place.ancestors().take(4));
+    stores::make_folder(changed[3], changed[1])?;
+    let mut source = File::open(path)?;
+    source.seek(SeekFrom::Start(from))?;
+    io::copy(&mut source, &mut File::create(gate.to(place))?)?;
+    sync_changes(changed)
 }
 
 pub fn is_folder(path: &Path) -> bool {

@@ -39,6 +39,8 @@ enum Record {
     Of(OsString, PartitionId),
     Began(Serial, Start),
     Ended(u64, Option<SystemTime>, Count),
+    /// The file's time as the span began.
+    Found(SystemTime),
 }
 
 impl Record {
@@ -58,7 +60,10 @@ impl OpenSpan {
         (serial, partition): (Serial, PartitionId),
         start: Start,
     ) -> io::Result<Self> {
-        let began = Record::Began(serial, start).sealed()?;
+        let mut began = Record::Began(serial, start).sealed()?;
+        if let (Start::At(_), Ok(time)) = (start, path.metadata().and_then(|it| it.modified())) {
+            began.extend(Record::Found(time).sealed()?);
+        }
         if let Some(mut file) = if_there(File::options().append(true).open(gated))? {
             file.write_all(&began)?;
             file.sync_data()?;
@@ -86,6 +91,8 @@ pub struct Span {
     pub serial: Serial,
     partition: PartitionId,
     start: Start,
+    /// The file's time then, if that is known.
+    found: Option<SystemTime>,
     /// The file's length and time after the task, if that has ended.
     end: Option<(u64, Option<SystemTime>)>,
     count: Count,
@@ -124,8 +131,10 @@ pub fn read(list: &Path) -> io::Result<(PathBuf, Vec<Span>)> {
     for record in records {
         match (record, spans.last_mut()) {
             (Record::Began(serial, start), _) => {
-                spans.push(Span { serial, partition, start, end: None, count: Count::default() });
+                let (found, end, count) = Default::default();
+                spans.push(Span { serial, partition, start, found, end, count });
             }
+            (Record::Found(time), Some(it)) => it.found = Some(time),
             (Record::Ended(len, time, count), Some(it)) => {
                 (it.end, it.count) = (Some((len, time)), count)
             }
@@ -133,6 +142,11 @@ pub fn read(list: &Path) -> io::Result<(PathBuf, Vec<Span>)> {
         }
     }
     Ok((path.into(), spans))
+}
+
+/// The time that a file had before these spans added to its first `len` bytes.
+pub fn time_at(undone: &[Span], len: u64) -> Option<SystemTime> {
+    undone.iter().filter(|it| it.start == Start::At(len)).filter_map(|it| it.found).min()
 }
 
 /// Whose bytes a file ends with.
@@ -193,7 +207,7 @@ mod tests {
             (At(from), Some(until)) => Count { len: until - from, is_exact: true },
             (Absent, Some(len)) => Count { len, is_exact: true },
         };
-        Span { serial, partition, start, end: until.map(|it| (it, None)), count }
+        Span { serial, partition, start, found: None, end: until.map(|it| (it, None)), count }
     }
 
     #[test]

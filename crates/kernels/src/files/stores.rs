@@ -14,17 +14,17 @@ use stencil_durable::Draft;
 use stencil_model::files::Lineage;
 use stencil_paths::Gate;
 pub use stencil_paths::stores::name_for;
-use stencil_paths::stores::{entries, if_there, is_trusted, outermost, unless};
+use stencil_paths::stores::{UNDO_PREFIX, entries, if_there, is_trusted, outermost, unless};
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::copy::Copy;
 use super::spans;
 
-const PREFIX: &str = ".stencil-undo-";
 const LINKS: &str = "undo";
 /// So much of its start tells a file from a later one with the same inode.
 const START_BYTES: u64 = 4096;
+const TMPFS: u32 = 0x0102_1994;
 
 static DATA_DIR: OnceLock<PathBuf> = OnceLock::new();
 static CLUSTER_MARK: OnceLock<String> = OnceLock::new();
@@ -188,10 +188,13 @@ fn start_of(file: &Path) -> io::Result<Vec<u8>> {
 /// Zero, unless `folder` is on a disk of this machine's own, so that others have other files there.
 pub fn view_of(folder: &Path) -> u64 {
     // ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs.
-    const LOCAL: [u32; 6] =
-        [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0x0102_1994, 0x794c_7630];
+    const LOCAL: [u32; 6] = [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, TMPFS, 0x794c_7630];
     let is_local = rustix::fs::statfs(folder).is_ok_and(|it| LOCAL.contains(&(it.f_type as u32)));
     if is_local { xxh3_64(rustix::system::uname().nodename().to_bytes()) } else { 0 }
+}
+
+pub fn is_in_memory(path: &Path) -> bool {
+    rustix::fs::statfs(path).is_ok_and(|it| it.f_type as u32 == TMPFS)
 }
 
 fn inside(folder: PathBuf) -> impl Iterator<Item = PathBuf> {
@@ -227,7 +230,7 @@ fn listed(data_dir: &Path) -> impl Iterator<Item = (PathBuf, PathBuf)> {
 }
 
 fn job_of(store: &Path) -> Option<u64> {
-    u64::from_str_radix(store.file_name()?.to_str()?.strip_prefix(PREFIX)?, 16).ok()
+    u64::from_str_radix(store.file_name()?.to_str()?.strip_prefix(UNDO_PREFIX)?, 16).ok()
 }
 
 /// The store for the files in `folder`. It lies as far out as it can, so that the script's own
@@ -237,7 +240,7 @@ pub fn find(folder: &Path, job: u64) -> Option<PathBuf> {
 }
 
 pub fn name_of(job: u64) -> String {
-    format!("{PREFIX}{job:016x}")
+    format!("{UNDO_PREFIX}{job:016x}")
 }
 
 /// The store for the marks that the drivers of all this user's jobs leave before their changes.

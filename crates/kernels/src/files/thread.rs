@@ -125,7 +125,7 @@ pub fn run_native<T>(owner: u64, is_muted: bool, action: impl FnOnce() -> T) -> 
 
 /// Runs a task. If it [is muted](stencil_model::Task::is_muted), each log that it opens is a
 /// private file. That may stay open, so whatever has run it may then run only muted tasks.
-pub(super) fn with_logs<T>(is_muted: bool, action: impl FnOnce() -> T) -> T {
+pub fn with_logs<T>(is_muted: bool, action: impl FnOnce() -> T) -> T {
     struct Private;
     impl Drop for Private {
         fn drop(&mut self) {

@@ -30,7 +30,7 @@ use tempfile::NamedTempFile;
 use super::copy::{Copy, Original, Trailer, is_writable, unfenceable};
 use super::fence::{AttemptCheck, Fence};
 use super::refusal::naming;
-use super::rollback::Rollback;
+use super::rollback::{Rollback, copy_aside, place_aside};
 use super::spans::{self, OpenSpan, Start};
 use super::stores::{self, Generation, generations, name_for};
 
@@ -117,7 +117,24 @@ impl Undo {
         Ok(is_made)
     }
 
-    /// The same for permissions and times alone. `is_written` says that the task has set the time.
+    /// Keeps an export's result for the user, before a launch of the resumed set-up writes it again.
+    /// Returns whether there is a place for that.
+    pub fn set_aside(&mut self, path: &Path) -> io::Result<bool> {
+        let Some(store) = path.parent().and_then(|it| self.store_of(it)) else { return Ok(false) };
+        let place = place_aside(&store, self.lineage, path);
+        if !place.exists() {
+            copy_aside(path, 0, &self.fence.open(&store, self.lineage)?, &place)?;
+            eprintln!(
+                "warning: a launch of the resumed set-up writes `{}` again, but the version that \
+                 later steps had left is kept as `{}`",
+                path.display(),
+                place.display()
+            );
+        }
+        Ok(true)
+    }
+
+    /// Like [`Self::keep`], for permissions and times alone. `is_written` says that the task has set the time.
     pub fn keep_attributes(&mut self, path: &Path, is_written: bool) -> io::Result<()> {
         let place = self.place_of(path, format!("attributes-{}", name_for(path)));
         let Some((store, place)) = place.filter(|it| !it.1.exists()) else { return Ok(()) };

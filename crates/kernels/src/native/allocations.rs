@@ -13,10 +13,10 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-/// Noting a block of this size costs little beside using it.
-const LARGE_BYTES: usize = 64 << 10;
+use super::sealed::{self, LARGE_BYTES, or_plain_new, whole_pages};
+
 /// These functions of the C library keep a block that they are given, or free it.
-const TAKERS: [&str; 8] = [
+const TAKERS: [&str; 9] = [
     "setbuf",
     "setvbuf",
     "fmemopen",
@@ -24,6 +24,7 @@ const TAKERS: [&str; 8] = [
     "tss_set",
     "sigaltstack",
     "__cxa_demangle",
+    "dlopen",
     "dlsym",
 ];
 
@@ -34,6 +35,12 @@ struct Blocks {
     bytes: usize,
     /// Those that were allocated after the mark. `None` if freeing them would not undo all since then.
     added: Option<BTreeSet<usize>>,
+    /// Whether no more are noted.
+    has_stopped: bool,
+    /// Those that [`compared_new`] has noted. The C++ library may free them unseen.
+    compared: Vec<usize>,
+    /// Whether that notes no more.
+    is_compared: bool,
 }
 
 impl Blocks {
@@ -102,11 +109,22 @@ impl Allocations {
     }
 
     /// # Safety
-    /// No code may know of the added blocks any more.
-    pub unsafe fn free_added(&self) {
-        let added = self.added().into_iter().flatten();
-        // SAFETY: they are allocated, and the caller vouches for the rest.
-        self.during(false, || added.for_each(|address| unsafe { free(address as _) }));
+    /// The blocks must be allocated, and no code may know of them any more.
+    pub unsafe fn free_all(&self, blocks: impl IntoIterator<Item = usize>) {
+        // SAFETY: the caller vouches for them.
+        self.during(false, || blocks.into_iter().for_each(|address| unsafe { free(address as _) }));
+    }
+
+    /// Forgets the blocks that were noted only to compare copies, and notes no more of those.
+    pub fn end_comparison(&self) {
+        let mut blocks = self.0.lock();
+        blocks.is_compared = true;
+        std::mem::take(&mut blocks.compared).into_iter().for_each(|it| blocks.remove(it));
+    }
+
+    /// Forgets its blocks and notes no more, like a copy that is not linked to [`address_of`].
+    pub fn stop(&self) {
+        *self.0.lock() = Blocks { has_stopped: true, ..Blocks::default() };
     }
 
     /// Forgets the blocks that are left.
@@ -114,9 +132,9 @@ impl Allocations {
     /// # Safety
     /// If it `may_discard` their contents, no code may know of them any more, or have freed one unseen.
     pub unsafe fn close(&self, may_discard: bool) {
-        let page = rustix::param::page_size();
+        self.end_comparison();
         for (address, bytes) in std::mem::take(&mut *self.0.lock()).sizes {
-            let pages = address.next_multiple_of(page)..(address + bytes) / page * page;
+            let pages = whole_pages(address, bytes);
             if may_discard && !pages.is_empty() {
                 // SAFETY: these pages lie within the block, and the caller vouches for the rest.
                 unsafe { libc::madvise(pages.start as _, pages.len(), libc::MADV_DONTNEED) };
@@ -166,6 +184,11 @@ pub fn address_of(name: &str, with_new: bool) -> Option<usize> {
     Some(function as usize)
 }
 
+/// The same for a copy that is compared with another, and whose `new` is otherwise not noted.
+pub fn address_for_comparison(name: &str) -> Option<usize> {
+    matches!(name, "_Znwm" | "_Znam").then_some(compared_new as *const () as usize)
+}
+
 fn with_noting_owner(is_large: bool, action: impl FnOnce(&mut Blocks)) {
     let (owner, notes) = OWNER.get();
     if notes || is_large && !owner.is_null() {
@@ -177,6 +200,9 @@ fn with_noting_owner(is_large: bool, action: impl FnOnce(&mut Blocks)) {
 fn note(address: *mut c_void, bytes: usize) -> *mut c_void {
     if !address.is_null() {
         with_noting_owner(bytes >= LARGE_BYTES, |blocks| {
+            if blocks.has_stopped {
+                return;
+            }
             blocks.bytes += bytes;
             blocks.bytes -= blocks.sizes.insert(address as usize, bytes).unwrap_or(0);
             blocks.added.iter_mut().for_each(|added| _ = added.insert(address as usize));
@@ -202,45 +228,40 @@ unsafe extern "C" fn malloc(bytes: usize) -> *mut c_void {
     unsafe { if OWNER.get().1 { calloc(1, bytes) } else { note(libc::malloc(bytes), bytes) } }
 }
 
-/// C++'s own operator is called only if there is no room, so that it throws.
 unsafe extern "C-unwind" fn new(bytes: usize) -> *mut c_void {
-    // SAFETY: both take any size, and the operator has this type. The caller's library links to it.
-    unsafe {
-        let address = malloc(bytes.max(1));
-        if !address.is_null() {
-            return address;
-        }
-        let library = libloading::Library::new("libstdc++.so.6").ok();
-        let find = |it: libloading::Library| {
-            Some(*it.get::<unsafe extern "C-unwind" fn(usize) -> *mut c_void>("_Znwm").ok()?)
-        };
-        library.and_then(find).map_or_else(|| libc::abort(), |real| real(bytes))
+    // SAFETY: it takes any size.
+    or_plain_new(unsafe { malloc(bytes.max(1)) }, bytes)
+}
+
+unsafe extern "C-unwind" fn compared_new(bytes: usize) -> *mut c_void {
+    let mut is_noted = false;
+    with_noting_owner(false, |blocks| is_noted = !blocks.is_compared);
+    // SAFETY: both take any size.
+    let address = unsafe { if is_noted { new(bytes) } else { sealed::new(bytes) } };
+    if is_noted {
+        with_noting_owner(false, |blocks| blocks.compared.push(address as usize));
     }
+    address
 }
 
 unsafe extern "C" fn calloc(count: usize, size: usize) -> *mut c_void {
-    // SAFETY: it takes any sizes.
-    note(unsafe { libc::calloc(count, size) }, count.saturating_mul(size))
+    let bytes = count.saturating_mul(size);
+    // SAFETY: it takes any size, and refuses one that has overflowed.
+    note(sealed::allocate(bytes, true, |bytes| unsafe { libc::calloc(1, bytes) }), bytes)
 }
 
 unsafe extern "C" fn aligned_alloc(alignment: usize, bytes: usize) -> *mut c_void {
     // SAFETY: it takes any sizes.
-    note(unsafe { libc::aligned_alloc(alignment, bytes) }, bytes)
+    let plain = |bytes| unsafe { libc::aligned_alloc(alignment, bytes) };
+    note(sealed::allocate(bytes, true, plain), bytes)
 }
 
-unsafe extern "C" fn posix_memalign(
-    out: *mut *mut c_void,
-    alignment: usize,
-    bytes: usize,
-) -> c_int {
-    // SAFETY: the arguments are passed on, and a success has set `out`.
-    unsafe {
-        let error = libc::posix_memalign(out, alignment, bytes);
-        if error == 0 {
-            note(*out, bytes);
-        }
-        error
+extern "C" fn posix_memalign(out: &mut *mut c_void, alignment: usize, bytes: usize) -> c_int {
+    let error = sealed::allocate_aligned(out, alignment, bytes, true);
+    if error == 0 {
+        note(*out, bytes);
     }
+    error
 }
 
 unsafe extern "C" fn realloc(address: *mut c_void, bytes: usize) -> *mut c_void {

@@ -12,6 +12,7 @@ use stencil_forensics::backtrace::KNOWN_CAUSE;
 use stencil_model::{Accumulator, Buffer, KernelError, Task};
 
 use super::Callable;
+use super::guard::Loan;
 use super::instance::{Image, Instance, Voice};
 use super::setup::Progress;
 use crate::files;
@@ -102,7 +103,7 @@ impl Auditors {
         let symptom = inputs.find_map(|Outputs { mut writes, mut reductions }| {
             let again = &mut Task { writes: &mut writes, reductions: &mut reductions, ..*done };
             let caught_up = kernel.setups.catch_up(fresh, progress, again);
-            match caught_up.and_then(|()| kernel.run(fresh, again)) {
+            match caught_up.and_then(|()| Loan::suspended(|| kernel.run(fresh, again))) {
                 Err(why) => Some(format!("failed ({why})")),
                 Ok(()) => difference(done, again).map(|what| format!("gave another {what}")),
             }

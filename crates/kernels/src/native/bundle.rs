@@ -10,11 +10,16 @@ use super::elf::Elf;
 use super::level::{self, instruction_levels};
 use crate::platform::Platform;
 
+/// Fortran's run-time library holds the open units and the random generator. Each instance gets a
+/// copy of the machine's own, so that two cores can both read a namelist from unit 10.
+pub(super) const FORTRAN_RUNTIME: &str = "libgfortran";
+
 /// A library, the user's other libraries that it links to, and what it needs of a machine.
 #[derive(Serialize, Deserialize)]
 pub struct Bundle {
     /// Each file under the name by which the others link to it. The one with the kernels is first.
     /// Its builds for wider instruction levels follow it. Each is named after the level that it needs.
+    /// An empty one was too large to ship, and stands for each machine's own file.
     pub(super) files: Vec<(String, Vec<u8>)>,
     /// The names of the libraries that are compared with each machine's own, and not shipped.
     pub(super) compared: Vec<String>,
@@ -60,7 +65,7 @@ impl Bundle {
         let runnable = instruction_levels();
         let wider = self.files[1..].iter().take_while(|(name, _)| is_level(name)).count();
         let best = self.files.drain(1..=wider).rfind(|(name, _)| runnable.contains(&&**name));
-        if let Some((_, build)) = best {
+        if let Some((_, build)) = best.filter(|it| !it.1.is_empty()) {
             self.files[0].1 = build;
         }
         self
@@ -80,8 +85,9 @@ impl Bundle {
     }
 
     pub(super) fn decode(code: &[u8]) -> Result<Self, KernelError> {
-        let bundle =
-            postcard::from_bytes(code).ok().filter(|bundle: &Self| !bundle.files.is_empty());
+        let bundle = postcard::from_bytes(code)
+            .ok()
+            .filter(|bundle: &Self| bundle.files.first().is_some_and(|it| !it.1.is_empty()));
         bundle.ok_or_else(|| "its library was shipped by another release of Stencil".into())
     }
 
@@ -90,12 +96,16 @@ impl Bundle {
             Some(elf) => Ok((name.clone(), elf)),
             None => Err(format!("{name} is damaged, or is not a 64-bit shared library").into()),
         };
-        self.files.iter().map(parse).collect()
+        self.files.iter().filter(|it| !it.1.is_empty()).map(parse).collect()
     }
 }
 
 fn is_level(name: &str) -> bool {
     level::NAMES.contains(&name)
+}
+
+pub(super) fn starts_threads(function: &str) -> bool {
+    function == "pthread_create" || function.contains("_M_start_thread")
 }
 
 /// Whether a function of this name may take the path of a file. It errs towards yes.

@@ -52,6 +52,15 @@ impl Loan {
         if is_on_copies(task) { Self::NONE } else { LOAN.get() }
     }
 
+    /// Runs this thread's task again with writable inputs. An installed library's system call on the
+    /// view is refused unseen, but here it changes an input's hash.
+    pub fn suspended<T>(run: impl FnOnce() -> T) -> T {
+        let loan = LOAN.replace(Self::NONE);
+        let result = run();
+        LOAN.set(loan);
+        result
+    }
+
     /// The pointer that a kernel gets for `bytes`, which belong to the input with this number.
     pub fn pointer(self, number: usize, bytes: &[u8]) -> *mut u8 {
         let distance = if self.covers(number, bytes) { Arena::VIEW_DISTANCE } else { 0 };

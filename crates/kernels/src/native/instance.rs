@@ -6,42 +6,39 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{c_int, c_void};
 use std::fs::File;
 use std::io::Write;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
-use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use libloading::os::unix::{Library, RTLD_LAZY, RTLD_LOCAL, RTLD_NOW};
-use rustix::fs::{MemfdFlags, memfd_create};
 use stencil_forensics::backtrace;
 use stencil_model::{KernelError, Task};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::allocations::{self, Allocations};
-use super::bundle::{self, Bundle};
+use super::bundle::{self, Bundle, FORTRAN_RUNTIME};
 use super::calls::{self, Entry, INTERFACE_VERSION};
 use super::context::Environment;
 use super::elf::Elf;
-use super::memory::{Reached, SNAPSHOT_BYTES_MAX, Snapshot};
+use super::generators::{FortranSeed, Generators, Position, RandomSeed};
+use super::linker::{self, locate, path};
+use super::memory::{Backup, Contents, Reached, SNAPSHOT_BYTES_MAX, Snapshot};
 use super::openmp::{self, Threads};
-use super::redirect::{self, OwnVariables, SetupGenerators};
+use super::plugins::{Links, Plugins};
+use super::redirect::{self, OwnVariables};
+use super::shim::Shim;
+use super::sibling::Sibling;
 use super::statics::{self, Statics, is_on_heap};
 use super::stops;
-use super::{printing, reads, restorable};
+use super::units::{self, Units};
+use super::{clashes, fortran_options, printing, reads, restorable, sealed};
 use crate::Signature;
 use crate::files::{self, Occasion};
 use crate::float_modes::StartingModes;
 use crate::platform::Platform;
-
-/// Fortran's run-time library holds the open units and the random generator. Each instance gets a
-/// copy of the machine's own, so that two cores can both read a namelist from unit 10.
-const FORTRAN_RUNTIME: &str = "libgfortran";
-
-/// The units that are asked for their positions: those of `newunit`, and numbers that are not preconnected.
-const UNITS: [Range<c_int>; 3] = [-200..-9, 1..5, 7..10_000];
 
 fn is_random(function: &str) -> bool {
     function.starts_with("_gfortran_") && function.contains("rand")
@@ -57,40 +54,86 @@ pub struct Image {
     compared: Vec<String>,
     /// Whether a file that this process has loaded itself, as with `ctypes`, is used and not copied.
     uses_loaded_files: bool,
-    /// The hash of the file with the kernels.
+    /// The files with kernels: the library's own, and then those of its siblings.
+    roots: Vec<Root>,
+    /// The names that take [aliases](clashes).
+    clashes: BTreeSet<String>,
+    /// How many of the files, from the first, are the library's own and not only its siblings'.
+    own_files: usize,
+    /// Whether the library's `stencil_init` follows those of its siblings. The first instance finds out.
+    is_own_init_last: OnceLock<bool>,
+}
+
+/// A file with kernels.
+#[derive(Clone)]
+struct Root {
+    sibling: Option<Sibling>,
+    /// Its place among the files.
+    index: usize,
     hash: u64,
-    /// What constructors and `stencil_init` see, whichever launch needs the copy.
+    /// What its constructors and `stencil_init` see, whichever launch needs the copy.
     environment: Environment,
 }
 
 impl Image {
-    pub fn new(
+    pub fn new(uses_loaded_files: bool) -> Self {
+        print_by_line();
+        let (files, imports, compared, roots, clashes) = Default::default();
+        let (own_files, is_own_init_last) = Default::default();
+        Self {
+            files,
+            imports,
+            compared,
+            uses_loaded_files,
+            roots,
+            clashes,
+            own_files,
+            is_own_init_last,
+        }
+    }
+
+    /// Adds the library itself, or then a sibling, with those of its files that are new.
+    pub fn add(
+        &mut self,
+        sibling: Option<Sibling>,
         bundle: &Bundle,
         environment: Environment,
-        uses_loaded_files: bool,
-    ) -> Result<Self, KernelError> {
-        print_by_line();
+    ) -> Result<(), KernelError> {
         let mut files = bundle.parse()?;
-        let imports = bundle::imports(&files);
-        let is_shipped = |name: &str| files.iter().any(|(shipped, _)| shipped == name);
-        let runtime = files
-            .iter()
-            .flat_map(|(_, elf)| &elf.needed)
-            .find(|name| name.starts_with(FORTRAN_RUNTIME) && !is_shipped(name));
+        self.imports.extend(bundle::imports(&files));
+        self.compared.extend_from_slice(&bundle.compared);
+        let (name, own) = files.remove(0);
+        let hash = xxh3_64(&own.bytes);
+        // One library of kernels may link to another. A file with kernels has no name to link to.
+        let is_own = |it: &(String, Elf)| it.0 != name && it.1.bytes == own.bytes;
+        let index = self.files.iter().position(is_own).unwrap_or_else(|| {
+            self.files.push((name.clone(), own));
+            self.files.len() - 1
+        });
+        self.roots.push(Root { sibling, index, hash, environment });
+        for (link, elf) in files {
+            match self
+                .files
+                .iter_mut()
+                .find(|it| it.0 == link || it.0 == name && it.1.bytes == elf.bytes)
+            {
+                Some(known) => known.0 = link,
+                None => self.files.push((link, elf)),
+            }
+        }
+        let is_shipped = |name: &str| self.files.iter().any(|(shipped, _)| shipped == name);
+        let mut needed = self.files.iter().flat_map(|(_, elf)| &elf.needed);
+        let runtime = needed.find(|name| name.starts_with(FORTRAN_RUNTIME) && !is_shipped(name));
         let runtime = runtime.and_then(|name| {
             let (_, path) = locate(name, 0)?;
             Some((name.to_owned(), Elf::parse(std::fs::read(path).ok()?)?))
         });
-        files.extend(runtime);
-        let hash = files.first().map_or(0, |(_, elf)| xxh3_64(&elf.bytes));
-        Ok(Self {
-            files,
-            imports,
-            compared: bundle.compared.clone(),
-            uses_loaded_files,
-            hash,
-            environment,
-        })
+        self.files.extend(runtime);
+        if self.roots.len() == 1 {
+            self.own_files = self.files.len();
+        }
+        self.clashes = clashes::among(self.user_files().map(|(_, elf)| elf));
+        Ok(())
     }
 
     /// Whether its kernels can keep state that is not in static variables, where it would be seen.
@@ -105,8 +148,24 @@ impl Image {
 
     /// Whether a call can change what neither an instance's memory nor its units show.
     fn reaches_unseen_state(&self) -> bool {
-        let moves = |name: &str| name.contains("rand") || name.contains("lseek") || name == "read";
-        self.links_to_installed() || self.user_imports().any(moves)
+        self.links_to_installed() || self.moves_unseen_positions()
+    }
+
+    /// Whether a call can advance a descriptor, or a generator that cannot be put back.
+    fn moves_unseen_positions(&self) -> bool {
+        let moves = |name: &str| {
+            matches!(name, "_gfortran_rand" | "_gfortran_irand" | "read") || name.contains("lseek")
+        };
+        self.user_imports().any(moves)
+    }
+
+    /// Whether a call can do what no backup undoes. A thread or its destructor would go on, for example.
+    fn outreaches_backups(&self) -> bool {
+        let lasts = |name: &str| {
+            name.starts_with("__cxa_thread_atexit")
+                || matches!(name, "setenv" | "putenv" | "unsetenv")
+        };
+        self.moves_unseen_positions() || self.starts_threads() || self.user_imports().any(lasts)
     }
 
     /// Whether putting an instance's [memory](super::memory) back is safe, and undoes a task.
@@ -119,7 +178,7 @@ impl Image {
     }
 
     /// Whether it uses libraries that all instances share, besides those of its languages.
-    pub fn links_to_installed(&self) -> bool {
+    fn links_to_installed(&self) -> bool {
         !self.compared.is_empty()
     }
 
@@ -133,11 +192,22 @@ impl Image {
         self.user_files().any(|(_, elf)| elf.thread_local_bytes > 0)
     }
 
+    /// Fills in the files that were too large to ship, and returns whether there were any. An instance
+    /// must be loaded.
+    pub fn complete(bundle: &mut Bundle) -> Result<bool, KernelError> {
+        let mut has_any = false;
+        for (name, bytes) in bundle.files.iter_mut().filter(|it| it.1.is_empty()) {
+            let (_, path) = locate(name, libc::RTLD_NOLOAD).unwrap_or_default();
+            (*bytes, has_any) = (std::fs::read(path).map_err(|error| cannot_load(&error))?, true);
+        }
+        Ok(has_any)
+    }
+
     /// This machine's side of the comparison with the driver's. An instance must be loaded.
-    pub fn platform(&self) -> Platform {
+    pub fn platform(bundle: &Bundle) -> Result<Platform, KernelError> {
         let path = |name| locate(name, libc::RTLD_NOLOAD).unwrap_or_default().1;
-        let paths = self.compared.iter().map(|name| (name.clone(), path(name))).collect();
-        Platform::of_library(&self.imports, &paths)
+        let paths = bundle.compared.iter().map(|name| (name.clone(), path(name))).collect();
+        Ok(Platform::of_library(&bundle::imports(&bundle.parse()?), &paths))
     }
 
     /// The user's own files, with their indexes. The Fortran run-time library is left out.
@@ -152,8 +222,7 @@ impl Image {
     }
 
     fn starts_threads(&self) -> bool {
-        let starts = |name: &String| name == "pthread_create" || name.contains("_M_start_thread");
-        self.imports.iter().any(starts)
+        self.imports.iter().any(|name| bundle::starts_threads(name))
     }
 
     /// Whether what an instance allocates can be known only to its own files, and so goes with them.
@@ -163,13 +232,26 @@ impl Image {
 
     fn can_track_blocks(&self) -> bool {
         !self.uses_loaded_files
-            // The C++ library frees some of what such an operator allocates.
-            && !self.files.iter().any(|(_, elf)| elf.defines_new)
+            && !self.defines_new()
             && !self.imports.iter().any(|name| allocations::may_take_blocks(name))
     }
 
-    fn write_files(&self, voice: Voice) -> Result<Vec<File>, Box<dyn Error>> {
-        let create = |_| memfd_create("stencil-kernels", MemfdFlags::CLOEXEC).map(File::from);
+    /// The C++ library frees some of what such an operator allocates.
+    fn defines_new(&self) -> bool {
+        self.files.iter().any(|(_, elf)| elf.defines_new)
+    }
+
+    /// Whether the next instance must find out in which order to run each `stencil_init`.
+    fn must_order_inits(&self) -> bool {
+        let has_init =
+            |root: &Root| self.files[root.index].1.exports.iter().any(|it| it == "stencil_init");
+        self.is_own_init_last.get().is_none()
+            && self.roots[1..].iter().any(has_init)
+            && has_init(&self.roots[0])
+    }
+
+    fn write_files(&self, voice: Voice) -> Result<Copies, Box<dyn Error>> {
+        let create = |_| linker::new_file();
         let mut files: Vec<File> = self.files.iter().map(create).collect::<Result<_, _>>()?;
         let mut is_copied = vec![true; files.len()];
         for (index, elf) in self.user_files().filter(|_| self.uses_loaded_files) {
@@ -177,34 +259,58 @@ impl Image {
                 (files[index], is_copied[index]) = (original, false);
             }
         }
-        let is_tracked = self.can_track_blocks();
+        let are_all_copied = !is_copied.contains(&false);
+        let alias_of =
+            |name: &str| clashes::alias(self.clashes.get(name).filter(|_| are_all_copied)?);
+        let needs_shim = are_all_copied && self.imports.iter().any(|it| Shim::is_needed_for(it));
+        let mut shim = needs_shim.then(Shim::load).transpose()?;
+        let of_shim = shim.as_ref().map(Shim::addresses).unwrap_or_default();
+        // To compare the orders only reads blocks, which is safe even if other code knows of them.
+        let is_tracked = self.can_track_blocks() || self.must_order_inits() && !self.defines_new();
+        // A call that has registered a destructor is never undone, even if its blocks are not tracked.
+        let is_hooked = |name: &str| is_tracked || name == "__cxa_atexit";
         let with_new = !self.imports.iter().any(|name| allocations::may_delete(name));
+        // An installed library may bring its own operators too.
+        let has_plain_new = !self.links_to_installed() && !self.defines_new();
+        let compares_new = has_plain_new && self.must_order_inits();
         let names = self.files.iter().map(|(name, _)| &**name);
         let paths: BTreeMap<&str, String> = names.zip(files.iter().map(path)).collect();
-        for (((_, elf), mut file), _) in
+        for (((file_name, elf), mut file), _) in
             self.files.iter().zip(&files).zip(is_copied).filter(|it| it.1)
         {
-            let own_path = path(file);
+            let (own_path, is_users) = (path(file), !file_name.starts_with(FORTRAN_RUNTIME));
             let path_of = |name: &str| paths.get(name).map(String::as_str);
-            let of_voice = |name: &str| match voice {
-                Voice::Heard => printing::address_of::<false>(name),
-                Voice::Quiet | Voice::Muted => printing::address_of::<true>(name),
-            };
             let address_of = |name: &str| {
                 redirect::address_of(name)
                     .or_else(|| openmp::address_of(name, self.numbers_threads()))
                     .or_else(|| reads::address_of(name))
-                    .or_else(|| allocations::address_of(name, with_new).filter(|_| is_tracked))
-                    .or_else(|| of_voice(name))
+                    .or_else(|| allocations::address_of(name, with_new).filter(|_| is_hooked(name)))
+                    .or_else(|| allocations::address_for_comparison(name).filter(|_| compares_new))
+                    .or_else(|| sealed::address_of(name, has_plain_new).filter(|_| is_users))
+                    .or_else(|| of_shim.get(name).copied())
+                    .or_else(|| voice.address_of(name))
             };
             // In a plain program, its own `gamma` or `step` would come before the C library's.
             let is_own = |name: &str| {
                 std::ptr::eq(elf, &self.files[0].1) && !allocations::is_of_allocator(name)
             };
-            let relinked = elf.relinked(&own_path, path_of, address_of, is_own);
+            let relinked = elf.relinked(&own_path, path_of, address_of, is_own, alias_of);
             file.write_all(&relinked.ok_or("it has over 4 GiB of static variables")?)?;
         }
-        Ok(files)
+        if let Some(shim) = &mut shim {
+            // The driver sends only the variables that the linked files ask for.
+            let address_of = Box::new(move |name: &str| {
+                redirect::address_of(name)
+                    .filter(|_| !name.ends_with("env"))
+                    .or_else(|| reads::address_of(name))
+                    .or_else(|| of_shim.get(name).copied())
+                    .or_else(|| voice.address_of(name))
+            });
+            let (clashes, uses_loaded_files) = (self.clashes.clone(), self.uses_loaded_files);
+            let linked = self.files.iter().zip(&files).map(|(it, file)| (&*it.0, &it.1, file));
+            shim.serve(Plugins::new(Links { address_of, clashes, uses_loaded_files }, linked));
+        }
+        Ok(Copies { files, shim })
     }
 
     /// OpenMP's idle threads would crash if its library went with the last instance.
@@ -216,9 +322,63 @@ impl Image {
     }
 }
 
-/// A kernel's function, as a distance from the address at which its library is loaded.
+/// One instance's copies of an image's files, and what they are linked to.
+#[derive(Default)]
+struct Copies {
+    files: Vec<File>,
+    shim: Option<Shim>,
+}
+
+impl Copies {
+    fn plugins(&self) -> Option<&Plugins> {
+        self.shim.as_ref()?.plugins()
+    }
+}
+
+/// A kernel's function, as a distance from the address at which one of the files with kernels is loaded.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Function(usize);
+pub struct Function {
+    root: usize,
+    offset: usize,
+}
+
+/// A file with kernels, as one instance has loaded it.
+struct Loaded {
+    root: Root,
+    library: Library,
+    base: usize,
+    /// Those that its own `stencil_init` and set-up calls have left.
+    modes: StartingModes,
+}
+
+impl Loaded {
+    /// Finds a symbol in the file itself. `dlsym` also searches its dependencies, and the C
+    /// library has functions called `step` and `advance`.
+    fn own_symbol(&self, name: &str) -> Option<usize> {
+        [Some(name.into()), clashes::alias(name)].into_iter().flatten().find_map(|name| {
+            // SAFETY: only the address is taken.
+            let address = *unsafe { self.library.get::<*const c_void>(&name[..]) }.ok()?;
+            (backtrace::locate(address as usize)?.base == self.base).then_some(address as usize)
+        })
+    }
+
+    fn check_version(&self) -> Result<(), KernelError> {
+        let version = self.own_symbol("stencil_interface_version").ok_or(
+            "its library has no interface version; include stencil.h, or link the Fortran module",
+        )?;
+        // SAFETY: `stencil.h` gives this symbol this type in every version of the interface.
+        let built_for =
+            unsafe { std::mem::transmute::<usize, extern "C" fn() -> c_int>(version) }();
+        if (1..=INTERFACE_VERSION).contains(&built_for) {
+            return Ok(());
+        }
+        Err(format!(
+            "its library was built for interface version {built_for}, and this worker has version \
+             {INTERFACE_VERSION}; rebuild it with this release's stencil.h"
+        )
+        .into())
+    }
+}
 
 /// Whether what an instance prints and writes reaches the user.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -229,6 +389,15 @@ pub enum Voice {
     Muted,
 }
 
+impl Voice {
+    fn address_of(self, name: &str) -> Option<usize> {
+        match self {
+            Self::Heard => printing::address_of::<false>(name),
+            Self::Quiet | Self::Muted => printing::address_of::<true>(name),
+        }
+    }
+}
+
 /// What would belong to the whole process if the library had one to itself.
 struct ProcessState {
     /// Tells its open files from those of other instances.
@@ -237,7 +406,11 @@ struct ProcessState {
     modes: StartingModes,
     variables: OwnVariables,
     allocations: Allocations,
-    generators: SetupGenerators,
+    /// Those that its constructors, `stencil_init` and set-up calls share. Every instance runs these in
+    /// the same order, so each may go on from the last, as in a plain program.
+    generators: Generators,
+    /// Where they have left Fortran's generator, if the library uses that.
+    fortran_seed: Option<(RandomSeed, FortranSeed)>,
 }
 
 impl ProcessState {
@@ -251,6 +424,7 @@ impl ProcessState {
             variables,
             allocations,
             generators,
+            fortran_seed: None,
         }
     }
 
@@ -270,7 +444,9 @@ impl ProcessState {
     /// Runs code that every instance runs once, and in the same order.
     fn prepare<T>(&mut self, environment: Environment, action: impl FnOnce() -> T) -> T {
         let mut generators = std::mem::take(&mut self.generators);
+        self.fortran_seed.inspect(|(generator, seed)| generator.put(*seed));
         let (result, _) = self.run(environment, true, || generators.during(action));
+        self.fortran_seed.iter_mut().for_each(|(generator, seed)| *seed = generator.get());
         self.generators = generators;
         result
     }
@@ -284,15 +460,32 @@ impl ProcessState {
     }
 }
 
+/// What a set-up call can change in an instance, as far as that can be seen.
+#[derive(PartialEq)]
+pub struct Visible {
+    memory: Vec<u64>,
+    plugins: Vec<Range<usize>>,
+    units: Vec<(c_int, i64)>,
+    generators: (Position, Option<FortranSeed>),
+}
+
+/// What a set-up call has done, besides setting variables.
+pub struct Conduct {
+    /// Whether it may have read its partition's number.
+    pub read_partition: bool,
+    /// Whether it has opened a log, and left that open.
+    pub keeps_log: bool,
+}
+
 /// One loaded copy of an [`Image`]. It runs one task at a time.
 pub struct Instance {
-    /// `None` once it is unloaded.
-    library: Option<Library>,
-    files: Vec<File>,
-    /// The address at which the file with the kernels is loaded.
-    base: usize,
+    /// Empty once it is unloaded.
+    roots: Vec<Loaded>,
+    copies: Copies,
     /// Where its static variables are.
     segments: Vec<Range<usize>>,
+    /// Those of them that are not only its siblings'.
+    own_segments: Vec<Range<usize>>,
     /// The static variables that have symbols, with their addresses.
     variables: Vec<(String, Range<usize>)>,
     /// Whether the library starts threads. It is then never unloaded, since they may still run its
@@ -305,11 +498,13 @@ pub struct Instance {
     /// Whether the pages of its blocks go back to the system when it is unloaded.
     discards_blocks: bool,
     reaches_unseen_state: bool,
+    can_be_restored: bool,
+    outreaches_backups: bool,
     reads_units: bool,
+    units: Option<Units>,
     threads: Threads,
     /// The dynamic linker's number for each file with thread-local variables, and their size.
     thread_locals: Vec<(usize, usize)>,
-    image_hash: u64,
     process: ProcessState,
 }
 
@@ -330,96 +525,172 @@ impl Instance {
         Ok(another)
     }
 
-    fn open(image: &Image, files: Vec<File>, voice: Voice) -> Result<Self, KernelError> {
-        let (mut process, environment) = (ProcessState::new(voice), image.environment);
-        // SAFETY: running the user's code, constructors included, is the purpose.
-        let open = || unsafe { Library::open(Some(path(&files[0])), RTLD_NOW | RTLD_LOCAL) };
-        let mut library = None;
-        // Constructors find their files as the first copy's did, under another key than `stencil_init`.
-        let set_up = files::thread::set_up(!image.hash, Occasion::Copy, || {
-            library = Some(process.prepare(environment, open));
-            Ok(true)
-        });
-        let library = library.expect("the call was made").map_err(|error| cannot_load(&error))?;
+    fn open(image: &Image, copies: Copies, voice: Voice) -> Result<Self, KernelError> {
+        let instance = Self::open_in_order(image, copies, voice)?;
+        if image.is_own_init_last.get().is_some() && !image.can_track_blocks() {
+            instance.process.allocations.stop();
+        }
+        instance.process.allocations.end_comparison();
+        Ok(instance)
+    }
+
+    /// Runs each `stencil_init`. The library's own must prevail in what it shares with siblings. That
+    /// takes coming first if a common library sets itself up only once, and otherwise last. So it gets
+    /// the order that leaves its files nearer to how it leaves them by itself.
+    fn open_in_order(image: &Image, copies: Copies, voice: Voice) -> Result<Self, KernelError> {
+        let mut instance = Self::link(image, copies, voice)?;
+        let has_init = |&root: &usize| instance.roots[root].own_symbol("stencil_init").is_some();
+        let order = Vec::from_iter((0..image.roots.len()).filter(has_init));
+        let [0, siblings @ ..] = &order[..] else { return instance.initialized(&order) };
+        let own_last = [siblings, &[0]].concat();
+        match image.is_own_init_last.get() {
+            Some(true) => return instance.initialized(&own_last),
+            None if !siblings.is_empty() => {}
+            _ => return instance.initialized(&order),
+        }
+        instance = instance.initialized(&[0])?;
+        let alone = instance.own_contents();
+        instance = instance.initialized(siblings)?;
+        let distance = |it: &Self| it.own_contents().distance(&alone);
+        let least = distance(&instance);
+        let other = || Self::link(image, image.write_files(voice).ok()?, voice).ok();
+        let other = (least > 0).then(other).flatten().and_then(|it| it.initialized(&own_last).ok());
+        let better = other.filter(|it| distance(it) < least);
+        _ = image.is_own_init_last.set(better.is_some());
+        Ok(better.unwrap_or(instance))
+    }
+
+    fn own_contents(&self) -> Contents {
+        // SAFETY: the variables are mapped, and the instance is not running.
+        unsafe { Contents::of(&self.own_segments, &self.process.allocations) }
+    }
+
+    /// Loads the files, which runs their constructors.
+    fn link(image: &Image, copies: Copies, voice: Voice) -> Result<Self, KernelError> {
+        let files = &copies.files;
+        let (mut process, mut roots, mut set_up) = (ProcessState::new(voice), Vec::new(), Ok(true));
+        let base = |index: usize| Some(locate(&path(&files[index]), libc::RTLD_NOLOAD)?.0);
+        for root in &image.roots {
+            // SAFETY: running the user's code, constructors included, is the purpose.
+            let open =
+                || unsafe { Library::open(Some(path(&files[root.index])), RTLD_NOW | RTLD_LOCAL) };
+            let mut library = None;
+            // Constructors find their files as the first copy's did, under another key than `stencil_init`.
+            set_up = set_up.and(files::thread::set_up(!root.hash, Occasion::Copy, || {
+                library = Some(process.prepare(root.environment, open));
+                Ok(true)
+            }));
+            let library =
+                library.expect("the call was made").map_err(|error| cannot_load(&error))?;
+            roots.push(Loaded {
+                root: root.clone(),
+                library,
+                base: base(root.index).unwrap_or_default(),
+                modes: StartingModes::default(),
+            });
+        }
         image.keep_openmp_loaded();
+        if image.user_imports().any(is_random) {
+            // SAFETY: the symbol has this type, and is used only while the library is loaded.
+            let generator = unsafe { symbol::<RandomSeed>(&roots, RandomSeed::SYMBOL) };
+            process.fortran_seed = generator.map(|it| (it, it.get()));
+        }
         if !image.uses_loaded_files && (image.opens_files() || !image.compared.is_empty()) {
             stencil_paths::attach().map_err(|error| cannot_load(&error))?;
         }
-        let base = |index: usize| Some(locate(&path(&files[index]), libc::RTLD_NOLOAD)?.0);
-        let loaded = image.user_files().filter_map(|(index, elf)| Some((base(index)?, elf)));
-        let (mut segments, mut variables) = (Vec::new(), Vec::new());
-        for (base, elf) in loaded {
+        let loaded = image.user_files().filter_map(|(index, elf)| Some((index, base(index)?, elf)));
+        let (mut segments, mut own_segments, mut variables) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, base, elf) in loaded {
             let shifted = |range: &Range<usize>| base + range.start..base + range.end;
             segments.extend(elf.writable.iter().map(shifted));
+            own_segments
+                .extend(elf.writable.iter().map(shifted).filter(|_| index < image.own_files));
             variables.extend(elf.variables.iter().map(|(name, at)| (name.clone(), shifted(at))));
         }
         let with_locals = image.user_files().filter(|(_, elf)| elf.thread_local_bytes > 0);
         let thread_locals = with_locals
             .filter_map(|(index, elf)| Some((module_id(&files[index])?, elf.thread_local_bytes)));
-        let mut instance = Self {
-            base: base(0).unwrap_or_default(),
+        let takes_inquiries = image.files.iter().any(|it| units::takes_inquiries(&it.0));
+        let instance = Self {
+            // SAFETY: only addresses are taken, and they are used only while the files are loaded.
+            units: unsafe { Units::of(|name| symbol(&roots, name), takes_inquiries) },
             segments,
+            own_segments,
             variables,
             is_permanent: image.starts_threads(),
             leaks_unseen: image.has_thread_locals(),
-            discards_blocks: voice == Voice::Muted && image.keeps_its_blocks(),
+            discards_blocks: image.keeps_its_blocks(),
             reaches_unseen_state: image.reaches_unseen_state(),
+            can_be_restored: image.can_be_restored(),
+            outreaches_backups: image.outreaches_backups(),
             reads_units: image.user_imports().any(|name| name == "_gfortran_st_read"),
-            threads: Threads::of(&library),
+            threads: Threads::of(&roots[0].library),
             thread_locals: thread_locals.collect(),
-            library: Some(library),
-            files,
-            image_hash: image.hash,
+            roots,
+            copies,
             process,
         };
         set_up?;
-        instance.check_version()?;
-        if let Some(init) = instance.own_symbol("stencil_init") {
-            // SAFETY: `stencil.h` gives it this type.
-            let init = unsafe { std::mem::transmute::<usize, unsafe extern "C" fn()>(init) };
-            // SAFETY: it is the user's code.
-            let call = || flushed(instance.threads.hold(|| unsafe { stops::catch(|| init()) }));
-            let set_up = || instance.process.set_up(environment, call).map(|()| true);
-            files::thread::set_up(image.hash, Occasion::Copy, set_up)
-                .map_err(|why| format!("its library's `stencil_init` failed: {why}"))?;
-        }
+        instance.roots.iter().try_for_each(Loaded::check_version)?;
+        instance.select_options(0);
         Ok(instance)
     }
 
-    fn check_version(&self) -> Result<(), KernelError> {
-        let version = self.own_symbol("stencil_interface_version").ok_or(
-            "its library has no interface version; include stencil.h, or link the Fortran module",
-        )?;
-        // SAFETY: `stencil.h` gives this symbol this type in every version of the interface.
-        let built_for =
-            unsafe { std::mem::transmute::<usize, extern "C" fn() -> c_int>(version) }();
-        if (1..=INTERFACE_VERSION).contains(&built_for) {
-            return Ok(());
+    fn initialized(mut self, roots: &[usize]) -> Result<Self, KernelError> {
+        roots.iter().try_for_each(|&root| self.initialize(root)).map(|()| self)
+    }
+
+    /// Runs the `stencil_init` of one file with kernels, if it has one.
+    fn initialize(&mut self, root: usize) -> Result<(), KernelError> {
+        let Some(init) = self.roots[root].own_symbol("stencil_init") else { return Ok(()) };
+        let Root { hash, environment, .. } = self.roots[root].root;
+        // SAFETY: `stencil.h` gives it this type.
+        let init = unsafe { std::mem::transmute::<usize, unsafe extern "C" fn()>(init) };
+        self.as_root(root, |Self { process, threads, .. }| {
+            // SAFETY: it is the user's code.
+            let call = || flushed(threads.hold(|| unsafe { stops::catch(|| init()) }));
+            let set_up = || process.set_up(environment, call).map(|()| true);
+            files::thread::set_up(hash, Occasion::Copy, set_up)
+                .map_err(|why| format!("its library's `stencil_init` failed: {why}"))?;
+            Ok(())
+        })
+    }
+
+    /// Runs `action` with the Fortran options and the floating-point modes of one file with kernels.
+    /// Otherwise those of the first hold.
+    fn as_root<T>(&mut self, root: usize, action: impl FnOnce(&mut Self) -> T) -> T {
+        self.select_options(root);
+        self.roots[0].modes = self.process.modes;
+        self.process.modes = self.roots[root].modes;
+        let result = action(self);
+        self.roots[root].modes = self.process.modes;
+        self.process.modes = self.roots[0].modes;
+        self.select_options(0);
+        result
+    }
+
+    /// Has Fortran's run-time library follow the flags of one file with kernels, if it serves several.
+    fn select_options(&self, root: usize) {
+        let setter = |it: &Loaded| it.own_symbol(fortran_options::SETTER);
+        if self.roots.len() > 1 && self.roots.iter().any(|it| setter(it).is_some()) {
+            // SAFETY: only addresses are taken, and these are the ones that it asks for.
+            unsafe {
+                fortran_options::select(|it| symbol(&self.roots, it), setter(&self.roots[root]))
+            }
         }
-        Err(format!(
-            "its library was built for interface version {built_for}, and this worker has version \
-             {INTERFACE_VERSION}; rebuild it with this release's stencil.h"
-        )
-        .into())
     }
 
     /// The kernel called `name`, which is valid for every instance of the same image.
-    pub fn find(&self, name: &str) -> Result<Function, KernelError> {
-        let address = self.own_symbol(name).ok_or_else(|| {
+    pub fn find(&self, sibling: Option<&Sibling>, name: &str) -> Result<Function, KernelError> {
+        let root = self.roots.iter().position(|it| it.root.sibling.as_ref() == sibling);
+        let root = root.expect("an image has the siblings of all its kernels");
+        let address = self.roots[root].own_symbol(name).ok_or_else(|| {
             format!(
                 "its library has no symbol `{name}`; check the spelling, and use extern \"C\" in \
                  C++, or bind(C) in Fortran, which makes the name lower case"
             )
         })?;
-        Ok(Function(address - self.base))
-    }
-
-    /// Finds a symbol in the library itself. `dlsym` also searches its dependencies, and the C
-    /// library has functions called `step` and `advance`.
-    fn own_symbol(&self, name: &str) -> Option<usize> {
-        // SAFETY: only the address is taken.
-        let address = *unsafe { self.library.as_ref()?.get::<*const c_void>(name) }.ok()?;
-        (backtrace::locate(address as usize)?.base == self.base).then_some(address as usize)
+        Ok(Function { root, offset: address - self.roots[root].base })
     }
 
     /// Runs one task.
@@ -450,20 +721,68 @@ impl Instance {
         signature: &Signature,
         environment: Environment,
         task: &mut Task<'_>,
-    ) -> Result<(), KernelError> {
+    ) -> Result<Conduct, KernelError> {
         let entry = self.entry(function);
-        let call = || flushed(self.threads.hold(|| calls::call(entry, signature, task)));
-        self.process.set_up(environment, call)
+        let call = || calls::call_watching_partition(entry, signature, task);
+        let newest_log = stencil_paths::newest_log();
+        self.as_root(function.root, |Self { process, threads, .. }| {
+            process.set_up(environment, || {
+                let read_partition = threads.hold(call)?;
+                let keeps_log = stencil_paths::report_open_files() > newest_log;
+                Ok(Conduct { read_partition, keeps_log })
+            })
+        })
+    }
+
+    pub fn visible(&self, task: &Task<'_>) -> Visible {
+        let ProcessState { generators, fortran_seed, .. } = &self.process;
+        let generators = (generators.position(), fortran_seed.map(|it| it.1));
+        let plugins = self.plugin_segments();
+        Visible { memory: self.hash_memory(task), plugins, units: self.units(), generators }
+    }
+
+    /// A copy of its memory, which must not outlive the instance or the thread.
+    pub fn back_up(&self, task: &Task<'_>) -> Backup {
+        let (variables, reached) = self.memory(task);
+        // SAFETY: the variables are mapped for as long as the instance is loaded and the thread lives.
+        unsafe { Backup::new(&[variables, reached.blocks].concat(), &self.process.allocations) }
+    }
+
+    /// Whether a backup holds all that a call can change. A `FILE`'s position is not in one, for example.
+    /// Before any other set-up it can hold no such handle, and undoing frees what a spare would leak.
+    pub fn can_undo(&self, is_first_call: bool, task: &Task<'_>) -> bool {
+        let has_init = |it: &Loaded| it.own_symbol("stencil_init").is_some();
+        (self.can_be_restored || is_first_call && !self.roots.iter().any(has_init))
+            && !self.outreaches_backups
+            && !self.memory(task).1.has_foreign
+    }
+
+    /// Undoes the set-up call that it has just made. Returns false, and changes nothing, if it cannot.
+    pub fn undo(&mut self, before: &Visible, backup: &Backup, task: &Task<'_>) -> bool {
+        if self.units() != before.units
+            || self.plugin_segments() != before.plugins
+            || !backup.restore(&self.process.allocations, task)
+        {
+            return false;
+        }
+        let (position, seed) = before.generators;
+        self.process.generators.return_to(position);
+        self.process.fortran_seed = self.process.fortran_seed.map(|it| it.0).zip(seed);
+        true
     }
 
     /// The key under which the job keeps the files of the last of the set-up calls with these hashes.
-    pub fn set_up_key(&self, calls: &[u64]) -> u64 {
-        calls.iter().fold(self.image_hash, |key, call| xxh3_64_with_seed(&call.to_le_bytes(), key))
+    pub fn set_up_key(&self, last: Function, calls: &[u64]) -> u64 {
+        calls.iter().fold(self.roots[last.root].root.hash, |key, call| {
+            xxh3_64_with_seed(&call.to_le_bytes(), key)
+        })
     }
 
     fn entry(&self, function: Function) -> Entry {
         // SAFETY: the user named this symbol as a kernel, and the interface gives kernels this type.
-        unsafe { std::mem::transmute::<usize, Entry>(self.base + function.0) }
+        unsafe {
+            std::mem::transmute::<usize, Entry>(self.roots[function.root].base + function.offset)
+        }
     }
 
     /// Starts to watch its static variables. The watch must not outlive the instance.
@@ -477,7 +796,7 @@ impl Instance {
         let variables = self.segments_with_thread_locals();
         // SAFETY: the variables are mapped for as long as the instance is loaded.
         let reached =
-            unsafe { Reached::from(&variables, &self.process.allocations, task, |_| true) };
+            unsafe { Reached::from(&variables, &self.process.allocations, Some(task), |_| true) };
         (variables, reached)
     }
 
@@ -494,19 +813,13 @@ impl Instance {
     }
 
     /// The number and the position of each Fortran unit that it has opened, if it reads any.
-    pub fn units(&self) -> Vec<(c_int, i64)> {
-        type Tell = unsafe extern "C" fn(&c_int, &mut i64);
-        let library = self.library.as_ref().filter(|_| self.reads_units);
-        // SAFETY: this is the type of Fortran's `ftell`.
-        let tell = library.and_then(|it| unsafe { it.get::<Tell>("_gfortran_ftell_i8_sub") }.ok());
-        let Some(tell) = tell else { return Vec::new() };
-        let position = |unit| {
-            let mut position = -1;
-            // SAFETY: it takes any number, and gives -1 for a unit that is not open.
-            unsafe { tell(&unit, &mut position) };
-            (position >= 0).then_some((unit, position))
-        };
-        UNITS.into_iter().flatten().filter_map(position).collect()
+    fn units(&self) -> Vec<(c_int, i64)> {
+        self.units.as_ref().filter(|_| self.reads_units).map(Units::positions).unwrap_or_default()
+    }
+
+    /// The numbers of those units, whether or not it reads any. No backup can close one.
+    pub fn open_units(&self) -> Vec<c_int> {
+        self.units.iter().flat_map(Units::open).collect()
     }
 
     /// Whether it holds too many blocks for a snapshot.
@@ -535,7 +848,11 @@ impl Instance {
             let start = unsafe { __tls_get_addr(&[module, 0]) };
             start..start + bytes
         });
-        self.segments.iter().cloned().chain(own).collect()
+        self.segments.iter().cloned().chain(own).chain(self.plugin_segments()).collect()
+    }
+
+    fn plugin_segments(&self) -> Vec<Range<usize>> {
+        self.copies.plugins().map(Plugins::segments).unwrap_or_default()
     }
 
     /// Whether a variable seems to point to something that it has allocated.
@@ -549,27 +866,47 @@ impl Instance {
         self.is_permanent || self.leaks_unseen || self.has_allocated()
     }
 
+    /// Whether threads of its own may go on using what a call has allocated.
+    pub fn starts_threads(&self) -> bool {
+        self.is_permanent || self.copies.plugins().is_some_and(Plugins::start_threads)
+    }
+
+    /// Unloads it, and says whether its code has gone.
+    pub fn close(mut self) -> bool {
+        self.unload().is_some()
+    }
+
     /// Returns the files, unless the dynamic linker still knows a library by one of their paths.
     /// Those must stay open for good, so that no later file is mistaken for one of them.
-    fn unload(&mut self) -> Option<Vec<File>> {
-        let (library, files) = (self.library.take()?, std::mem::take(&mut self.files));
-        match self.is_permanent {
-            true => std::mem::forget(library),
-            false => self.process.modes.isolated(|| match self.process.voice {
-                Voice::Heard => drop(library),
+    fn unload(&mut self) -> Option<Copies> {
+        let library = Some(std::mem::take(&mut self.roots)).filter(|it| !it.is_empty())?;
+        let starts_threads = self.starts_threads();
+        let copies = std::mem::take(&mut self.copies);
+        let have_plugins_gone = if starts_threads {
+            std::mem::forget(library);
+            false
+        } else {
+            let close = || {
+                drop(library);
+                // SAFETY: the other files have just been closed.
+                copies.plugins().is_none_or(|it| unsafe { it.unload() })
+            };
+            self.process.modes.isolated(|| match self.process.voice {
+                Voice::Heard => close(),
                 Voice::Quiet | Voice::Muted => {
-                    files::thread::run_native(self.process.owner, true, || drop(library))
+                    files::thread::run_native(self.process.owner, true, close)
                 }
-            }),
-        }
-        let is_loaded = files.iter().any(|file| locate(&path(file), libc::RTLD_NOLOAD).is_some());
+            })
+        };
+        let is_loaded =
+            !have_plugins_gone || copies.files.iter().any(|file| linker::is_loaded(&path(file)));
         // SAFETY: blocks are discarded only if no code but its own files knows of them.
         unsafe { self.process.allocations.close(self.discards_blocks && !is_loaded) };
         if is_loaded {
-            std::mem::forget(files);
+            std::mem::forget(copies);
             return None;
         }
-        Some(files)
+        Some(copies)
     }
 }
 
@@ -582,12 +919,14 @@ impl Drop for Instance {
 /// Writes out the logs that code has left open. Its process may be killed at any time, and a task
 /// that a checkpoint holds is never run again. Code that has failed may still hold a file's lock.
 fn flushed<T, E>(outcome: Result<T, E>) -> Result<T, E> {
-    outcome.inspect(|_| stencil_paths::report_open_files())
+    outcome.inspect(|_| _ = stencil_paths::report_open_files())
 }
 
-fn path(file: &File) -> String {
-    // With the id, and not `self`, a debugger finds the file too.
-    format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd())
+/// # Safety
+/// The symbol must have this type, and must be used only while `roots` are loaded.
+unsafe fn symbol<T: Copy>(roots: &[Loaded], name: &str) -> Option<T> {
+    // SAFETY: the caller vouches for it.
+    roots.iter().find_map(|it| Some(*unsafe { it.library.get::<T>(name) }.ok()?))
 }
 
 /// A file with these contents that this process has mapped.
@@ -603,26 +942,6 @@ fn mapped_file(contents: &[u8]) -> Option<File> {
 fn cannot_load(error: &dyn Error) -> KernelError {
     format!("its library cannot be loaded on this machine: {}", error.source().unwrap_or(error))
         .into()
-}
-
-/// Opens the library called `name` for a moment, and returns its address and its path.
-fn locate(name: &str, flags: c_int) -> Option<(usize, PathBuf)> {
-    /// The start of `struct link_map`.
-    #[repr(C)]
-    struct LinkMap {
-        base: usize,
-        path: *const c_char,
-    }
-    // SAFETY: this loads nothing but the Fortran run-time library. The linker's record of a
-    // library is valid until it is closed.
-    unsafe {
-        let handle = Library::open(Some(name), RTLD_LAZY | RTLD_LOCAL | flags).ok()?.into_raw();
-        let _closes = Library::from_raw(handle);
-        let mut map: *const LinkMap = std::ptr::null();
-        libc::dlinfo(handle, libc::RTLD_DI_LINKMAP, (&raw mut map).cast());
-        let LinkMap { base, path } = *map.as_ref()?;
-        Some((base, CStr::from_ptr(path).to_str().ok()?.into()))
-    }
 }
 
 /// The number by which the dynamic linker knows the thread-local variables of a loaded file.

@@ -17,6 +17,7 @@ use super::context::Environment;
 use super::first_reads::FirstReads;
 use super::instance::{Function, Image, Instance, Voice};
 use super::setup::{Progress, Setups};
+use super::sibling::Sibling;
 use super::statics::Statics;
 use super::trial::Trials;
 use super::twin::{self, Check, Verdict};
@@ -96,19 +97,35 @@ impl Library {
     pub(crate) fn load(
         code: &[u8],
         environment: Environment,
+        siblings: &[(Sibling, &[u8], Environment)],
         role: Role,
     ) -> Result<Self, KernelError> {
-        let bundle = Bundle::decode(code)?.for_this_machine();
-        let (kept, idle, auditors, trials) = Default::default();
-        let image = Image::new(&bundle, environment, role == Role::Serial)?;
-        let is_bound_to_threads = image.has_thread_locals();
-        let library = Self { image, role, is_bound_to_threads, kept, idle, auditors, trials };
-        let first = library.another(false)?;
-        if let Some(drivers) = &bundle.platform {
-            library.image.platform().check_against(drivers)?;
+        let mut bundles = vec![(None, Bundle::decode(code)?.for_this_machine(), environment)];
+        for (sibling, code, environment) in siblings {
+            bundles.push((Some(sibling), Bundle::decode(code)?.for_this_machine(), *environment));
         }
-        library.idle.lock().push(first);
-        Ok(library)
+        // A first load shows where the files are that were too large to ship. A second copies them too.
+        loop {
+            let mut image = Image::new(role == Role::Serial);
+            for (sibling, bundle, environment) in &bundles {
+                image.add(sibling.cloned(), bundle, *environment)?;
+            }
+            let (kept, idle, auditors, trials) = Default::default();
+            let is_bound_to_threads = image.has_thread_locals();
+            let library = Self { image, role, is_bound_to_threads, kept, idle, auditors, trials };
+            let first = library.another(false)?;
+            let mut has_grown = false;
+            for (_, bundle, _) in &mut bundles {
+                if let Some(drivers) = bundle.platform.take() {
+                    Image::platform(bundle)?.check_against(&drivers)?;
+                }
+                has_grown |= Image::complete(bundle)?;
+            }
+            if !has_grown {
+                library.idle.lock().push(first);
+                return Ok(library);
+            }
+        }
     }
 
     /// The kernel called `name`.
@@ -121,7 +138,7 @@ impl Library {
         self.release_kept();
         let idle = self.idle.lock().pop();
         let pooled = idle.map_or_else(|| self.another(false), Ok)?;
-        let function = pooled.instance.find(name);
+        let function = pooled.instance.find(None, name);
         let setups = Setups::find(setups, is_setup, &pooled.instance, environment, self.role);
         self.idle.lock().push(pooled);
         let (function, setups) = (function?, setups?);
@@ -138,9 +155,12 @@ impl Library {
         let has_no_data = task.stored().next().is_none() && task.halos.is_empty();
         // `stencil run --check` compares every task, and so needs no audits.
         let is_checked = matches!(self.role, Role::Serial | Role::Isolated);
+        if !kernel.is_setup {
+            pooled.progress.settle();
+        }
         let outcome = match kernel.is_setup {
-            true if !has_caught_up || pooled.progress.has_set_variables() => Ok(()),
-            true => kernel.run(&mut pooled.instance, task),
+            true if !has_caught_up => Ok(()),
+            true => self.repeat_set_up(kernel, &mut pooled, task),
             false if has_no_data && task.reductions.is_empty() => {
                 let before = pooled.instance.hash_memory(task);
                 kernel.run(&mut pooled.instance, task)?;
@@ -165,11 +185,6 @@ impl Library {
         if is_checked { Ok(()) } else { self.trials.check(&self.image, kernel, task) }
     }
 
-    /// Whether it uses libraries that are not shipped with it.
-    pub fn links_to_installed(&self) -> bool {
-        self.image.links_to_installed()
-    }
-
     /// The variables that have changed in the instances that are not running a task.
     pub fn changed_variables(&self) -> Vec<String> {
         self.release_kept();
@@ -183,6 +198,16 @@ impl Library {
             let idle = std::mem::take(&mut *self.idle.lock());
             drop(idle);
         }
+    }
+
+    /// Runs another partition's task of the set-up call that `pooled` made last.
+    fn repeat_set_up(
+        &self,
+        kernel: &Callable,
+        Pooled { instance, progress, .. }: &mut Pooled,
+        task: &Task<'_>,
+    ) -> Result<(), KernelError> {
+        kernel.setups.repeat(&self.image, instance, progress, task)
     }
 
     fn run_and_audit(

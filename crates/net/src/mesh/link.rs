@@ -97,6 +97,12 @@ impl Link {
         if self.is_broken() { 0 } else { backlog }
     }
 
+    /// The backlog, and what the operating system has yet to deliver. It falls while a slow link
+    /// carries anything. It may wait for one turn of a flush.
+    pub fn undelivered(&self) -> usize {
+        self.backlog().saturating_add(self.outbound.lock().unacknowledged_bytes())
+    }
+
     /// Whether the peer has accepted the link. It stays true if the link then breaks.
     pub fn is_established(&self) -> bool {
         self.established.load(Acquire)

@@ -156,12 +156,15 @@ impl Mesh {
     /// Ends every connection. Another thread may be polling.
     #[cfg(test)]
     pub(crate) fn sever_all(&self) {
-        loop {
-            self.wake();
-            if let Some(mut poller) = self.poller.try_lock_for(Duration::from_millis(1)) {
-                return poller.connections().sever_all();
+        // One thread must wait for the lock while another wakes the poll. If one did both in turn,
+        // a poll that shares its CPU could be asleep again before each wait began.
+        std::thread::scope(|scope| {
+            let severing = scope.spawn(|| self.poller.lock().connections().sever_all());
+            while !severing.is_finished() {
+                self.wake();
+                std::thread::sleep(Duration::from_millis(1));
             }
-        }
+        });
     }
 
     /// Makes the poll that is waiting return, or the next one if none is.

@@ -68,6 +68,11 @@ impl Outbound {
         self.wire.as_ref().is_none_or(|wire| crate::socket::is_retransmitting(&wire.socket))
     }
 
+    /// What the operating system has taken, and the peer's has not acknowledged.
+    pub fn unacknowledged_bytes(&self) -> usize {
+        self.wire.as_ref().map_or(0, |wire| wire.unacknowledged_bytes())
+    }
+
     pub fn take_written(&mut self) -> usize {
         std::mem::take(&mut self.written)
     }

@@ -84,7 +84,8 @@ impl<'a> Draft<'a> {
 
     pub(super) fn fits(&self, Move { partition, to }: Move) -> bool {
         let tally = self.tally(to);
-        tally.capacity.holds(tally.bytes.saturating_add(self.planner.bytes(partition)))
+        !(self.planner.is_avoided)(to)
+            && tally.capacity.holds(tally.bytes.saturating_add(self.planner.bytes(partition)))
     }
 
     /// Whether `rank` has the memory for one more of the smallest partitions.

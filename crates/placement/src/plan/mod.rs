@@ -22,6 +22,7 @@ pub struct Planner<'a> {
     placement: &'a Placement,
     structure: &'a Structure,
     reported: &'a dyn Fn(RankId) -> u64,
+    is_avoided: &'a dyn Fn(RankId) -> bool,
     /// The least that a partition takes.
     declared_bytes: u64,
 }
@@ -35,11 +36,24 @@ impl Placement {
         reported: &'a dyn Fn(RankId) -> u64,
     ) -> Planner<'a> {
         let declared_bytes = Footprint::of(structure).partition_bytes();
-        Planner { placement: self, structure, reported, declared_bytes }
+        Planner { placement: self, structure, reported, is_avoided: &|_| false, declared_bytes }
     }
 }
 
-impl Planner<'_> {
+impl<'a> Planner<'a> {
+    /// A planner that never picks these ranks in [`count`](Self::count) or [`named`](Self::named).
+    /// They may still give partitions up.
+    pub fn avoiding(self, is_avoided: &'a dyn Fn(RankId) -> bool) -> Self {
+        Self { is_avoided, ..self }
+    }
+
+    /// The first rank after `giver`, going round, that is not avoided.
+    fn next_taker(self, giver: RankId) -> Option<RankId> {
+        let ranks = &self.placement.ranks;
+        let others = ranks.range(giver..).skip(1).chain(ranks.range(..giver));
+        others.map(|(&rank, _)| rank).find(|&rank| !(self.is_avoided)(rank))
+    }
+
     /// Moves `partitions` to `to`; or else each to a lightly loaded rank, next to it if possible.
     pub fn named(self, partitions: &[PartitionId], to: Option<RankId>) -> Planned {
         let mut draft = Draft::new(self);
@@ -163,9 +177,7 @@ impl Draft<'_> {
         partition: PartitionId,
         from: RankId,
     ) -> Result<RankId, PlacementError> {
-        if self.planner.placement.ranks.len() == 1 {
-            return Err(PlacementError::NoRanks);
-        }
+        self.planner.next_taker(from).ok_or(PlacementError::NoRanks)?;
         let ties = self.ties(partition);
         let lightest = self.lightest(|draft, to| to != from && draft.fits(Move { partition, to }));
         let candidates = ties.keys().copied().chain(lightest);

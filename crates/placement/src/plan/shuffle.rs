@@ -49,10 +49,13 @@ impl Planner<'_> {
         while let left @ 1.. = count as usize - shuffle.draft.moved()
             && let Some(giver) = shuffle.turns.pop_front().or_else(|| in_order.next())
         {
-            let later = placement.ranks.range(giver..).skip(1).chain(&placement.ranks);
-            let next = later.map(|(&rank, _)| rank).next().unwrap_or(giver);
-            idle_turns = if shuffle.trade(giver, next, left > 1) { 0 } else { idle_turns + 1 };
+            let (next, swap) = (self.next_taker(giver), left > 1 && !(self.is_avoided)(giver));
+            let has_traded = next.is_some_and(|next| shuffle.trade(giver, next, swap));
+            idle_turns = if has_traded { 0 } else { idle_turns + 1 };
             if idle_turns == 2 * ranks {
+                if placement.ranks.keys().any(|&rank| self.next_taker(rank).is_none()) {
+                    return Err(PlacementError::NoRanks);
+                }
                 let mut staying = self
                     .structure
                     .partitions()
@@ -119,7 +122,7 @@ impl Planner<'_> {
             owners.clear();
             visit_nearby(self.structure, partition, |other| match self.placement.owner(other) {
                 Some(owner) if owner == rank => own += 1,
-                owner => owners.extend(owner),
+                owner => owners.extend(owner.filter(|&it| !(self.is_avoided)(it))),
             });
             owners.sort_unstable();
             let most =

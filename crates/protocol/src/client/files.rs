@@ -74,6 +74,8 @@ pub struct TaskUses {
     pub left: Option<Version>,
     /// Whether it is a log that holds some lines twice, since a rollback could not cut it back.
     pub has_repeats: bool,
+    /// What tasks found there before they first changed it, unless the driver has written it.
+    pub updated_from: Option<Version>,
 }
 
 /// The files that a driver which is run again would not make again, and so may not destroy.
@@ -94,6 +96,8 @@ pub enum ResultKind {
     Exempt,
     /// It is no result, and the driver of a job that has ended left this version there.
     Rewritten(Version),
+    /// The job that was exported.
+    Exported(stencil_model::results::Maker),
 }
 
 /// The folders that an absolute path lies below, from the root down.

@@ -168,6 +168,9 @@ pub enum Exporting {
     Stop,
     /// Now, from the older checkpoint that is kept because no newer one has a durable or second-zone copy.
     Older,
+    /// Like `Once`, and then run nothing beyond it until a new driver comes, since a resume needs the
+    /// tasks' files as they were. The job goes on if the export fails.
+    Last,
 }
 
 /// What has come of an export or a resume that was accepted.

@@ -68,7 +68,7 @@ pub struct JobSpec {
     /// The size of the pages in which its [record](crate::record) moves to the machines' stores.
     pub record_page_bytes: u32,
     /// For a driver that the cluster runs, the job that it was started for, and where. It can open
-    /// no other job, and that one only while its machine is the job's host.
+    /// that job and its script's later ones, but only while its machine is the host.
     pub submission: Option<(JobId, MachineName)>,
     /// Whether the driver is run again after a kill. If the job has ended meanwhile, the driver is
     /// refused, and does not begin a new job over the results of that one.
@@ -79,7 +79,7 @@ pub struct JobSpec {
     pub name_in_script: Option<String>,
     /// Whether it has its name only because it is its script's first job.
     pub is_named_as_first: bool,
-    /// Whether its cap on lost work holds even while nothing can be saved. A command's default does not.
+    /// Whether its cap on lost work was set by its user, who is told when it lapses. A command's default was not.
     /// Earlier logs hold an unused flag here, which no command with such a default set.
     #[serde(default, deserialize_with = "stencil_formats::since::<5, _, _>")]
     pub is_cap_firm: bool,
@@ -92,4 +92,12 @@ pub struct JobSpec {
     /// never depend on it. If `None`, it is chosen for each kernel from the measured delay.
     #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
     pub ghost_zones: Option<u32>,
+}
+
+impl JobSpec {
+    /// The name of its script's first job, if its own was made from that and its number.
+    pub fn first_jobs_name(&self) -> Option<&str> {
+        let number = self.number_in_script.filter(|&it| it > 1)?;
+        self.name.strip_suffix(&format!("-{number}"))
+    }
 }

@@ -85,6 +85,8 @@ pub struct Join {
     pub began_ms: u64,
     /// Where earlier attempts have changed files.
     pub undoing: stencil_model::files::Undoing,
+    /// What the tasks of a resumed set-up may not destroy.
+    pub exported_results: stencil_model::results::ExportedResults,
     /// That of the job's user.
     pub umask: Option<stencil_model::files::Umask>,
 }

@@ -76,6 +76,8 @@ pub enum FromWorker {
     /// Asks whether this job is running in this attempt. It needs no session, and is sent one at a
     /// time on a connection of its own.
     IsCurrent(Incarnation, Attempt),
+    /// It was told to leave this assignment, and all its tasks have now ended.
+    Left(Assignment),
 }
 
 /// A worker that is not busy, and whose probe reply stays the same, has done nothing in between.
@@ -85,7 +87,7 @@ pub struct ProbeReply {
     pub is_busy: bool,
     /// How many tasks it has finished and frames it has been sent.
     pub deeds: u64,
-    /// What its links have yet to send.
+    /// What its links have yet to send, or to have acknowledged.
     pub unsent_bytes: u64,
     /// What it waits for, furthest back. `None` if it lacks the assignment.
     pub wait: Option<Wait>,
@@ -135,6 +137,8 @@ pub struct Hello {
     /// Its assignment, and the end of its grants. After `Welcome` it sends a report that repeats every
     /// value that it has not seen logged.
     pub assigned: Option<(Assignment, Position)>,
+    /// The assignment that it was told to leave, if it has yet to send [`FromWorker::Left`].
+    pub leaving: Option<Assignment>,
     /// The shortest round trip on this connection so far, as the operating system has timed it.
     pub round_trip_us: u32,
 }

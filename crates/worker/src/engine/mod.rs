@@ -115,6 +115,8 @@ pub struct Engine {
     run: Option<Box<Run>>,
     /// The job whose native code this process has been given.
     dedicated_to: Option<JobId>,
+    /// The assignment that it was told to leave, until its last task has ended.
+    leaving: Option<Assignment>,
     board: Arc<Board>,
     /// How many runs it has begun.
     runs: u64,
@@ -141,6 +143,7 @@ impl Engine {
             welcomed: false,
             run: None,
             dedicated_to: None,
+            leaving: None,
             runs: 0,
             deeds: 0,
             earlier: EarlierAttempts::default(),
@@ -171,6 +174,7 @@ impl Engine {
             builtins: self.loader.builtins(),
             dedicated_to: self.dedicated_to,
             assigned: self.run.as_ref().map(|run| (run.assignment(), run.granted())),
+            leaving: self.leaving,
             round_trip_us: 0,
         }))
     }
@@ -191,15 +195,9 @@ impl Engine {
                 }
                 self.in_assignment(grant.assignment, |run| run.on_grant(grant));
             }
-            ToWorker::Leave(assignment) if self.assignment() == Some(assignment) => {
-                self.vacate();
-                self.job_loader.take().inspect(|(_, loader)| loader.close());
-            }
+            ToWorker::Leave(assignment) => self.on_leave(assignment),
             ToWorker::Forget(jobs) => jobs.iter().for_each(|it| self.loader.forget(it.0)),
-            ToWorker::Leave(_)
-            | ToWorker::Trace { .. }
-            | ToWorker::TestLink { .. }
-            | ToWorker::IsCurrent(_) => {}
+            ToWorker::Trace { .. } | ToWorker::TestLink { .. } | ToWorker::IsCurrent(_) => {}
             ToWorker::Measure(assignment, most) => {
                 self.in_assignment(assignment, |run| run.tell_loads(most as usize))
             }
@@ -312,6 +310,7 @@ impl Engine {
         self.deeds += 1;
         self.earlier.on_ended(core);
         core.reset();
+        self.tell_if_left();
     }
 
     /// Whether its job has other workers.
@@ -374,9 +373,25 @@ impl Engine {
 
     fn on_welcome(&mut self, term: Term) {
         (self.term, self.welcomed) = (term, true);
+        self.tell_if_left();
         if let Some(run) = &mut self.run {
             run.repeat_to_new_leader();
         }
+    }
+
+    /// The leader waits for an answer even if the order to join was lost.
+    fn on_leave(&mut self, assignment: Assignment) {
+        if self.assignment() == Some(assignment) {
+            self.vacate();
+            self.job_loader.take().inspect(|(_, loader)| loader.close());
+        }
+        self.leaving = Some(assignment);
+        self.tell_if_left();
+    }
+
+    fn tell_if_left(&mut self) {
+        let left = self.leaving.take_if(|_| self.welcomed && !self.board.has_abandoned_tasks());
+        self.actions.extend(left.map(|assignment| Action::Tell(FromWorker::Left(assignment))));
     }
 
     fn on_join(&mut self, join: Join) {
@@ -398,6 +413,7 @@ impl Engine {
             || (assignment.job, self.loader.for_job().unwrap_or_else(|| self.loader.clone()));
         let mut loader = self.job_loader.get_or_insert_with(fresh).1.clone();
         loader.begin_attempt(assignment.attempt.0, &join.undoing, join.umask.as_ref());
+        loader.protect_from_set_up(&join.exported_results);
         if let Some(debugging) = join.debugging.clone() {
             loader = Arc::new(stencil_kernels::debug::DebugLoader { inner: loader, debugging });
         }

@@ -125,6 +125,7 @@ impl Harness {
                 umask: None,
                 began_ms: 0,
                 undoing: Default::default(),
+                exported_results: Default::default(),
                 assignment,
                 position: Position(0),
                 schema,

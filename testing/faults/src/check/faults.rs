@@ -10,6 +10,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use stencil_checker::{Fact, JobFact};
 
+use super::calendar::Calendar;
+
 /// How long after its line a damage may take place.
 const DAMAGE_LASTS_US: u64 = 10_000_000;
 
@@ -20,10 +22,13 @@ const STALL_MAX_US: u64 = 60_000_000;
 pub(super) struct Faults(Vec<(u64, String)>);
 
 impl Faults {
-    pub fn add_file(&mut self, path: &Path) -> Result<()> {
+    pub fn add_file(&mut self, path: &Path, calendar: Calendar) -> Result<()> {
         for line in std::fs::read_to_string(path)?.lines().filter(|line| !line.trim().is_empty()) {
             let parsed = line.split_once(' ').and_then(|(at, words)| {
-                Some(((at.parse::<f64>().ok()? * 1e6) as u64, words.trim().to_owned()))
+                Some((
+                    calendar.correct((at.parse::<f64>().ok()? * 1e6) as u64),
+                    words.trim().to_owned(),
+                ))
             });
             self.0.push(parsed.with_context(|| format!("`{line}` is not `SECONDS WORDS`"))?);
         }

@@ -7,6 +7,7 @@ use std::path::Path;
 use anyhow::Result;
 use stencil_client::protocol::{MachineName, WorkerName};
 
+use super::calendar::Calendar;
 use crate::disks::{Pack, Sighting};
 use crate::log;
 
@@ -42,10 +43,15 @@ struct Reading {
 }
 
 impl Machines {
-    pub fn add_file(&mut self, path: &Path) -> Result<()> {
+    pub fn add_file(&mut self, path: &Path, calendar: Calendar) -> Result<()> {
         let mut reading = Reading::default();
-        for (at, sighting) in log::read(path)? {
-            self.add(&mut reading, at, sighting);
+        for (at, mut sighting) in log::read(path)? {
+            if let Sighting::Watched(at) | Sighting::Sound(_, at) | Sighting::Glimpsed(_, at) =
+                &mut sighting
+            {
+                *at = calendar.correct(*at);
+            }
+            self.add(&mut reading, calendar.correct(at), sighting);
         }
         for (pack, from_us) in reading.held {
             let (machine, watched_us) = (reading.machine.clone(), reading.watched_us);

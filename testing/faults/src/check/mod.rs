@@ -1,5 +1,6 @@
 //! Merges the logs of an audit into histories, and checks those.
 
+mod calendar;
 mod copies;
 mod faults;
 mod first_tasks;
@@ -9,13 +10,15 @@ mod report;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use stencil_checker::{Fact, History, JobFact};
+use stencil_client::protocol::status::Event;
 use stencil_client::protocol::{MachineName, WorkerName};
 use stencil_programs::{FirstTask, WRONG_INPUT};
 
+use self::calendar::Calendar;
 use self::copies::Evidence;
 use self::faults::Faults;
 use self::first_tasks::Recoveries;
@@ -23,9 +26,18 @@ use self::machines::Machines;
 pub use self::report::Report;
 use crate::{log, record};
 
-/// Checks the logs in `folder`, whose times may disagree by `skew_us`.
-pub fn check(folder: &Path, skew_us: u64) -> Result<Report> {
-    let files: Vec<_> = folder.read_dir()?.flatten().map(|entry| entry.path()).collect();
+/// How the machines' clocks may differ from the recorder's.
+#[derive(Clone, Copy)]
+pub struct Clocks {
+    /// By this much.
+    pub skew_us: u64,
+    /// By whole days as well.
+    pub wrong_days: bool,
+}
+
+/// Checks the logs in `folders`.
+pub fn check(folders: &[PathBuf], Clocks { skew_us, wrong_days }: Clocks) -> Result<Report> {
+    let files: Vec<_> = folders.iter().flat_map(|folder| files_in(folder)).collect();
     let named = |start, end| {
         files.iter().filter(move |path| {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
@@ -34,10 +46,12 @@ pub fn check(folder: &Path, skew_us: u64) -> Result<Report> {
     };
     let histories = named("history", "jsonl").map(|path| Ok(History { facts: log::read(path)? }));
     let histories = histories.collect::<Result<Vec<_>>>()?;
-    ensure!(!histories.is_empty(), "there is no history-*.jsonl in {folder:?}");
+    ensure!(!histories.is_empty(), "there is no history-*.jsonl in {folders:?}");
+    let ends = histories[0].facts.first().zip(histories[0].facts.last()).filter(|_| wrong_days);
+    let calendar = Calendar { middle_us: ends.map(|(first, last)| first.0.midpoint(last.0)) };
     let (mut machines, mut faults) = (Machines::default(), Faults::default());
-    named("disks", "jsonl").try_for_each(|path| machines.add_file(path))?;
-    named("faults", "log").try_for_each(|path| faults.add_file(path))?;
+    named("disks", "jsonl").try_for_each(|path| machines.add_file(path, calendar))?;
+    named("faults", "log").try_for_each(|path| faults.add_file(path, calendar))?;
     let mut report = Report::default();
     report.count("machines watched", machines.watched.len() as u64);
     report.count("copies seen", machines.stays.values().map(|stays| stays.len() as u64).sum());
@@ -50,7 +64,7 @@ pub fn check(folder: &Path, skew_us: u64) -> Result<Report> {
         history.facts.pop();
         let (machines, faults) = (&machines, &faults);
         let evidence = Evidence { machines, faults, connected: Vec::new(), skew_us, trusted: 0 };
-        let disk_facts = disk_facts(&history, evidence, &mut report);
+        let disk_facts = disk_facts(&history, evidence, calendar, &mut report);
         history.facts.extend(disk_facts.into_iter().map(|fact| (u64::MAX, fact)));
         report.count_all(&history);
         history.facts.extend(faults.facts());
@@ -63,6 +77,11 @@ pub fn check(folder: &Path, skew_us: u64) -> Result<Report> {
         report.judge(&history);
     }
     Ok(report)
+}
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let Ok(entries) = folder.read_dir() else { return vec![folder.to_owned()] };
+    entries.flatten().flat_map(|entry| files_in(&entry.path())).collect()
 }
 
 /// What is wrong on the machines, whichever job it concerns.
@@ -85,6 +104,7 @@ fn machines_history(machines: &Machines, faults: &Faults, skew_us: u64) -> Histo
 fn disk_facts<'a>(
     history: &'a History,
     mut evidence: Evidence<'a>,
+    calendar: Calendar,
     report: &mut Report,
 ) -> Vec<Fact> {
     let Evidence { machines, skew_us, .. } = evidence;
@@ -101,12 +121,16 @@ fn disk_facts<'a>(
             Fact::Connected(nodes) => evidence.connected.push((*at, nodes)),
             Fact::Job(name, JobFact::Id(id)) => _ = ids.insert(name, *id),
             Fact::Job(name, JobFact::Event { event, .. }) => {
-                events.entry(name).or_default().insert(event.index, event.clone());
+                let time_ms = calendar.correct(event.time_ms * 1000) / 1000;
+                events
+                    .entry(name)
+                    .or_default()
+                    .insert(event.index, Event { time_ms, ..event.clone() });
             }
             _ => {}
         }
     }
-    let first_tasks = first_tasks(machines);
+    let first_tasks = first_tasks(machines, calendar);
     let mut facts = Vec::new();
     for (name, id) in ids {
         let events: Vec<_> = events.remove(name).unwrap_or_default().into_values().collect();
@@ -127,11 +151,15 @@ fn disk_facts<'a>(
 }
 
 /// By their programs' seeds.
-fn first_tasks(machines: &Machines) -> BTreeMap<u64, Vec<(&WorkerName, FirstTask)>> {
+fn first_tasks(
+    machines: &Machines,
+    calendar: Calendar,
+) -> BTreeMap<u64, Vec<(&WorkerName, FirstTask)>> {
     let mut tasks = BTreeMap::<_, Vec<_>>::new();
     for (worker, line) in &machines.printed {
         if let Ok(task) = line.parse::<FirstTask>() {
-            tasks.entry(task.seed).or_default().push((worker, task));
+            let at_us = calendar.correct(task.at_us);
+            tasks.entry(task.seed).or_default().push((worker, FirstTask { at_us, ..task }));
         }
     }
     tasks

@@ -17,6 +17,7 @@ struct Logs {
     /// With times in seconds.
     disks: [Vec<(u64, Sighting)>; 3],
     faults: &'static str,
+    wrong_days: bool,
     /// When a third checkpoint, which writes nothing, is saved.
     idle_save: Option<u64>,
     /// The fields that it says it leaves out. If there are any, a fourth follows 10 seconds later.
@@ -45,6 +46,7 @@ fn sound() -> Logs {
     Logs {
         disks: ["m0", "m1", "m2"].map(disk),
         faults: "",
+        wrong_days: false,
         idle_save: None,
         left_out: Vec::new(),
         dead: None,
@@ -102,7 +104,8 @@ fn judge(logs: &Logs) -> String {
     write("history-1.jsonl", &text(&history(logs)));
     write("faults.log", logs.faults);
     (0..3).for_each(|n| write(&format!("disks-m{n}.jsonl"), &text(&logs.disks[n])));
-    super::check(folder.path(), SECOND / 10).unwrap().to_string()
+    let clocks = super::Clocks { skew_us: SECOND / 10, wrong_days: logs.wrong_days };
+    super::check(&[folder.path().into()], clocks).unwrap().to_string()
 }
 
 #[track_caller]
@@ -167,6 +170,17 @@ fn a_checkpoint_may_leave_out_only_a_field_that_it_names_and_that_the_reference_
                 disk.insert(5, (39, Sighting::Sound(other, 39 * SECOND)));
                 disk.insert(6, (41, Sighting::Gone(pack(2))));
             }
+        });
+    }
+}
+
+#[test]
+fn a_clock_that_is_a_day_ahead_hides_nothing() {
+    const DAY: u64 = 86_400;
+    for (copied, words) in [(9, "\n0 violations"), (11, "synced only on")] {
+        expect(words, |logs| {
+            logs.disks[2][1] = (DAY + copied, Sighting::Sound(pack(1), (DAY + copied) * SECOND));
+            logs.wrong_days = true;
         });
     }
 }

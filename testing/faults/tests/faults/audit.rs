@@ -11,13 +11,13 @@ use rustix::process::Signal;
 use stencil_checker::{Fact, JobFact, Promise};
 use stencil_client::protocol::WorkerName;
 use stencil_client::protocol::status::{EventKind, JobStatus};
-use stencil_faults::check::{Report, check};
+use stencil_faults::check::{Clocks, Report, check};
 use stencil_faults::disks::{self, Pack};
 use stencil_faults::lab::{Lab, Shape, eventually};
 use stencil_faults::record::{LEAD_MAX, Load, Recording};
 
 /// One host has one clock. This allows for the leader reading it a little before it acts.
-const SKEW_US: u64 = 100_000;
+const CLOCKS: Clocks = Clocks { skew_us: 100_000, wrong_days: false };
 
 /// Options that leave out all but the long job.
 pub const LONG_JOB_ONLY: &str = "--ocean-workers 0 --short-workers 0 --spares 0";
@@ -184,7 +184,7 @@ impl Audit {
         self.recording.finish();
         self.stop.store(true, Ordering::Relaxed);
         self.watchers.into_iter().for_each(|watcher| watcher.join().unwrap());
-        let report = check(&self.lab.audit_folder(), SKEW_US).unwrap();
+        let report = check(&[self.lab.audit_folder()], CLOCKS).unwrap();
         eprintln!("{report}");
         assert!(report.verdict.is_ok(), "a promise is broken");
         for promise in [

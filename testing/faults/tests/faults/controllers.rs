@@ -210,8 +210,7 @@ pub fn the_cluster_is_recovered_from_one_log() {
         let waiting = audit.cluster.status().ok()?.waiting;
         waiting.iter().any(|(_, why)| why.contains("stencil recover")).then_some(())
     });
-    let recover =
-        || audit.command("recover --accept-loss --data").arg(audit.data(&leader)).output().unwrap();
+    let recover = || audit.command("recover --data").arg(audit.data(&leader)).output().unwrap();
     assert_eq!(recover().status.code(), Some(2), "it must refuse while the controller runs");
     audit.kill(&[&leader]);
     assert!(recover().status.success());

@@ -25,7 +25,8 @@ pub(super) struct Work {
     /// The latest commit, and whether it has yet to be judged.
     committed: Iteration,
     is_commit_new: bool,
-    /// Whether the user has been told of a failure before the first checkpoint, or of a lost record.
+    /// Whether the user has been told of a failure before the first checkpoint, of a lost record, or that
+    /// the cap has lapsed.
     is_excused: bool,
 }
 
@@ -55,7 +56,9 @@ impl Work {
                 (self.saved, self.is_excused) = (event.iteration, false);
             }
             EventKind::CheckpointFailed { ref reason, .. } => {
-                self.is_excused |= self.saved == Iteration(0) || reason.contains("job's record");
+                self.is_excused |= self.saved == Iteration(0)
+                    || reason.contains("job's record")
+                    || reason.contains("beyond its cap");
             }
             EventKind::Resumed { attempt, .. } => {
                 let Self { saved, committed, is_excused, .. } = *self;

@@ -13,6 +13,9 @@ use crate::{Host, MS, Micros, SECOND, World};
 pub const STALL_MAX: Micros = 60 * SECOND;
 /// How often jobs are looked at.
 const LOOK_EVERY: Micros = 200 * MS;
+/// The most new starts that are forced on a job. One that cannot save, and whose load calls for a
+/// patch in some iteration, would otherwise be sent back from there for ever.
+const FORCED_STARTS_MAX: u32 = 16;
 
 #[derive(Default)]
 pub(super) struct Obligation {
@@ -74,6 +77,11 @@ impl World {
     pub(super) fn note_new_start(&mut self, job: JobId, attempt: Attempt) {
         let obligation = &mut self.audit.jobs[job].obligation;
         obligation.forced_starts += u32::from(obligation.forced_proposals.contains(&attempt));
+    }
+
+    /// Whether the simulator may turn one more of a job's patches into a new start.
+    pub(crate) fn may_force_start(&self, job: JobId) -> bool {
+        self.audit.jobs[job].obligation.forced_starts < FORCED_STARTS_MAX
     }
 
     /// Notes that the simulator has turned a patch that was proposed in `attempt` into a new start.

@@ -156,6 +156,7 @@ impl World {
                 if self.setup.seed >= START_AGAIN_SEEDS
                     && let Op::Attempt { job, attempt, op } = &mut command.op
                     && let AttemptOp::Patch(patch) = op
+                    && self.may_force_start(*job)
                 {
                     *op = AttemptOp::StartAgain(patch.clone());
                     self.note_forced_proposal(*job, *attempt);

@@ -337,7 +337,10 @@ impl World {
             self.count("a partition moves");
             self.moments.push(Moment::PartitionTransfer(pid, receiver));
         }
-        self.send_bytes(pid, link, frame);
+        let receiver = self.network.listeners.get(&address).map(|&it| self.host_of(it));
+        if receiver.is_none_or(|to| !self.wedged.contains(&(self.host_of(pid), to))) {
+            self.send_bytes(pid, link, frame);
+        }
     }
 
     fn perform_for_worker(&mut self, pid: Pid, action: Action) {

@@ -159,6 +159,14 @@ impl World {
         self.sabotage = Some((iteration, Attempt(attempts)));
     }
 
+    /// From now on, the links from one host to another take every frame and deliver none. They keep
+    /// their connections, and pass tests. The jobs that exist may therefore hang.
+    pub fn wedge(&mut self, from: Host, to: Host) {
+        self.note_fault(format!("wedge the links from {from:?} to {to:?}"));
+        self.status().jobs.iter().for_each(|job| self.note(job, JobFact::Sabotaged));
+        self.wedged.push((from, to));
+    }
+
     /// Makes a controller's wall clock wrong by this much.
     pub fn set_clock(&mut self, host: Host, skew_ms: i64) {
         self.note_fault(format!("skew the clock of h{host} by {skew_ms} ms"));

@@ -118,3 +118,57 @@ fn partitions_that_were_to_move_behind_the_recalled_blocks_move_all_the_same() {
         speed_up_and_conclude(world);
     }
 }
+
+/// A capped job that has saved, and that would run for minutes more.
+fn saved_capped_job(seed: u64) -> World {
+    let machines = if seed.is_multiple_of(2) { 3 } else { 4 };
+    let mut world = World::new(Setup { task_time: 50 * MS, cores_max: 1, ..setup(seed, machines) });
+    world.run_for(2 * SECOND);
+    let spec = JobSpec { work_lost_max_ms: Some(2_000), ..job_spec(NAME) };
+    world.add_job(spec, ring(4, 2500), false);
+    wait_for_event(&mut world, is_saved);
+    world
+}
+
+/// The audit excuses a cap that is said to lapse, so this checks that one does only with no third disk.
+#[test]
+fn a_cap_lapses_only_without_a_third_disk_and_the_job_goes_on_either_way() {
+    let faults: [fn(&mut World, Host); 2] =
+        [|it, host| it.limit_disk(host, Some(0)), World::power_off];
+    for (seed, fault) in (0..4).flat_map(|seed| faults.map(|it| (seed, it))) {
+        let mut world = saved_capped_job(seed);
+        let hosts = world.machine_hosts();
+        fault(&mut world, hosts[2]);
+        for _ in 0..2 {
+            let before = world.status().jobs[0].iteration;
+            world.run_for(50 * SECOND);
+            assert!(world.status().jobs[0].iteration > before, "seed {seed}: the job stood");
+        }
+        let has_lapsed = format!("{:?}", world.events(JOB)).contains("beyond its cap");
+        assert_eq!(has_lapsed, hosts.len() == 3, "seed {seed}");
+        conclude(world);
+    }
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn an_unreadable_third_disk_holds_a_capped_job_for_under_a_minute() {
+    let mut world = saved_capped_job(0);
+    world.fail_reads(world.machine_hosts()[2]);
+    world.run_for(5 * SECOND);
+    let held_at = world.status().jobs[0].iteration;
+    world.run_for(60 * SECOND);
+    assert!(world.status().jobs[0].iteration > held_at, "the job stood");
+}
+
+/// Two checkpoints time out on a disk that fails its reads, which takes longer than a hang may last.
+#[test]
+fn a_capped_job_that_waits_long_for_a_save_is_not_taken_to_hang() {
+    let mut world = saved_capped_job(0);
+    world.fail_reads(world.machine_hosts()[2]);
+    world.run_for(5 * SECOND);
+    let held_at = world.status().jobs[0].iteration;
+    world.run_for(80 * SECOND);
+    assert!(world.status().jobs[0].iteration == held_at && !has_rolled_back(&world));
+    assert_eq!(conclude(world)["a job finishes"], 1);
+}

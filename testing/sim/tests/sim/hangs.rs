@@ -44,7 +44,7 @@ fn a_job_that_hangs_again_and_again_waits_longer_each_time_and_finishes() {
         EventKind::Hung { reason } => reason.split(' ').find_map(|word| word.parse::<u32>().ok()),
         _ => None,
     });
-    assert_eq!(Vec::from_iter(waited), [60, 120, 240, 480]);
+    assert_eq!(Vec::from_iter(waited), [40, 80, 160, 320]);
     assert_eq!(conclude(world)["a job finishes"], 1);
 }
 
@@ -85,4 +85,31 @@ fn nor_is_a_fault_among_tasks_that_outlast_the_cap() {
         assert!(world.run_until(30_000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
         assert_eq!(conclude(world)["a job finishes"], 1);
     }
+}
+
+/// Each case is the pairs of machines whose links are wedged: one way, both ways, and all of one machine's.
+#[test]
+fn wedged_links_cost_one_rollback_and_one_machine_and_keep_the_bound() {
+    let others = || [0, 1, 3, 4, 5].into_iter();
+    let single = (0..6).flat_map(|from| (0..6).map(move |to| vec![(from, to)]));
+    let several = [
+        vec![(1, 2), (2, 1)],
+        others().map(|other| (2, other)).collect(),
+        others().flat_map(|other| [(2, other), (other, 2)]).collect(),
+    ];
+    let mut hangs = 0;
+    for links in single.chain(several) {
+        let mut world = World::new(Setup { task_time: 100 * MS, ..setup(0, 6) });
+        world.run_for(2 * SECOND);
+        world.add_job(spec(NAME), ring(12, 300), false);
+        wait_for_task(&mut world, 20);
+        let hosts = world.machine_hosts();
+        links.iter().for_each(|&(from, to)| world.wedge(hosts[from], hosts[to]));
+        let counts = conclude(world);
+        let count = |path| counts.get(path).copied().unwrap_or(0);
+        assert!(count("a job hangs") <= 1, "{links:?}: {counts:?}");
+        assert_eq!(count("a rollback with a quarantine"), count("a job hangs"), "{links:?}");
+        hangs += count("a job hangs");
+    }
+    assert!(hangs >= 15, "the job uses each link of its ring, but hung {hangs} times");
 }

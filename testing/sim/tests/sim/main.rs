@@ -11,6 +11,7 @@ mod hangs;
 mod lasting;
 mod losses;
 mod moves;
+mod open_waits;
 mod other_logs;
 mod regressions;
 mod restarts;

@@ -86,13 +86,13 @@ fn check_seeds(seeds: Range<u64>, paths: &[(&str, u64)]) {
 #[test]
 fn ghost_zones_keep_every_promise() {
     let paths = [
-        ("a task runs in a ghost zone", 20_000),
+        ("a task runs in a ghost zone", 100_000),
         ("a partition moves", 100),
         ("a rollback to a checkpoint", 20),
         ("a worker's grants are recalled", 10),
     ];
     for first in [GHOST_ZONE_SEEDS.start, LONE_LOSS_SEEDS + GHOST_ZONE_SEEDS.start] {
-        check_seeds(first..first + 60, &paths);
+        check_seeds(first..first + 100, &paths);
     }
 }
 
@@ -169,22 +169,27 @@ fn a_seed_replays_exactly() {
 
 /// Seeds that once missed the bound of promise 9. Any change to the system makes a seed play
 /// differently, so each cause is also a scenario: in `regressions.rs` or the controller's tests, or
-/// for the last three, which met a bug that is still open, among the known issues.
+/// for the last four, which met a bug that is still open, among the known issues.
 #[test]
 fn the_seeds_that_once_stalled_keep_every_promise() {
     let fixed =
         [41_001_469, 40_983_691, 40_983_789, 40_006_630, 52_980_610, 53_000_380, 110_004_179];
-    let held = [109_005_429, 109_017_243];
-    for seed in fixed.into_iter().chain(held).chain([51_981_434, 74_992_710, 72_916_187]) {
+    let held = [109_005_429, 109_017_243, 111_007_566];
+    let open = [51_981_434, 74_992_710, 72_916_187, 187_809_420];
+    for seed in fixed.into_iter().chain(held).chain(open) {
+        check_seeds(seed..seed + 1, &[]);
+    }
+}
+
+#[test]
+fn jobs_that_cannot_save_and_are_always_patched_come_to_rest() {
+    for seed in [184_005_423, 184_008_334] {
         check_seeds(seed..seed + 1, &[]);
     }
 }
 
 #[test]
 #[ignore = "a known issue, which testing/known_issues runs"]
-fn three_slow_seeds_come_to_rest() {
-    for seed in [184_005_423, 184_008_334, 187_809_420] {
-        let problems = run(Setup::new(seed)).problems;
-        assert!(problems.is_empty(), "seed {seed}: {problems:?}");
-    }
+fn a_job_goes_on_if_a_worker_stops_before_a_block_that_was_recalled() {
+    check_seeds(301_002_208..301_002_209, &[]);
 }

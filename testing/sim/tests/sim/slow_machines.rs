@@ -105,3 +105,33 @@ fn a_machine_that_turns_slow_in_long_iterations_is_relieved_within_32_of_them() 
         assert!(time <= 32 * 3 * 60 * MS, "seed {seed}: {time} µs");
     }
 }
+
+/// An iteration takes 160 s as the job begins, and would take 80 s if it were balanced.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_job_of_twelve_long_iterations_is_relieved_of_its_slow_machines_in_time() {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 3) });
+    world.run_for(2 * SECOND);
+    for (host, slowness) in world.machine_hosts().into_iter().zip([1, 4, 4]) {
+        world.slow_down(host, slowness);
+    }
+    let (mut calls, mut blocks) = (ring(12, 1200), 0);
+    for call in &mut calls {
+        if let stencil_programs::Call::Issue(stencil_model::Statement::Block(block)) = call {
+            blocks += 1;
+            block.ends_iteration = blocks % 100 == 0;
+        }
+    }
+    world.add_job(JobSpec { balance: true, ..spec(NAME) }, calls, false);
+    let problems = world.conclude().problems;
+    assert!(problems.is_empty(), "{problems:?}");
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_machine_that_turns_slow_in_long_iterations_is_relieved_within_three_seconds() {
+    for seed in 0..4 {
+        let time = turn_slow(seed, 60 * MS);
+        assert!(time <= 3 * SECOND, "relief took {time} µs in seed {seed}");
+    }
+}

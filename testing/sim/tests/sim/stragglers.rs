@@ -3,7 +3,7 @@
 use stencil_model::Statement;
 use stencil_programs::Call;
 use stencil_protocol::client::Request;
-use stencil_sim::{Micros, Mishap, ring_of_several_kernels};
+use stencil_sim::{Micros, Mishap, START_AGAIN_SEEDS, ring_of_several_kernels};
 
 use crate::*;
 
@@ -1075,7 +1075,18 @@ fn a_machine_with_a_slow_network_costs_no_rollback_though_iterations_are_long() 
 /// A leader does not start such a job again, which the balancer's tests check.
 #[test]
 fn a_job_that_takes_in_a_worker_on_a_slow_network_commits_within_the_bound() {
-    let mut world = World::new(Setup { task_time: 5 * MS, cores_max: 1, ..setup(0, 1) });
+    take_in_a_worker_on_a_slow_network(0);
+}
+
+/// The simulator forces the new start, which a leader chooses only for larger partitions.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_job_that_starts_again_on_a_slow_network_commits_within_the_bound() {
+    take_in_a_worker_on_a_slow_network(START_AGAIN_SEEDS);
+}
+
+fn take_in_a_worker_on_a_slow_network(seed: u64) {
+    let mut world = World::new(Setup { task_time: 5 * MS, cores_max: 1, ..setup(seed, 1) });
     world.run_for(2 * SECOND);
     world.add_job(JobSpec { balance: true, ..spec(NAME) }, ring(4, 3000), false);
     wait_for_task(&mut world, 500);
@@ -1084,4 +1095,25 @@ fn a_job_that_takes_in_a_worker_on_a_slow_network_commits_within_the_bound() {
     world.run_calmly(200 * SECOND);
     let problems = world.conclude().problems;
     assert!(problems.is_empty(), "{problems:?}");
+}
+
+/// The first failure comes when most of a minute is unsaved, and others follow every 25 s.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_calm_job_commits_within_the_bound_as_a_wave_of_failures_begins() {
+    let large = Setup { reported_state_bytes: Some(900 << 20), ..setup(0, 6) };
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..large });
+    world.run_for(2 * SECOND);
+    world.add_job(JobSpec { balance: false, ..job_spec(NAME) }, ring(12, 4000), false);
+    world.run_for(200 * SECOND);
+    wait_for_event(&mut world, is_saved);
+    world.run_for(45 * SECOND);
+    let (reached, workers) = (world.status().jobs[0].iteration, world.pids(Role::Worker));
+    for (&worker, seconds) in workers.iter().zip([25, 25, 10]) {
+        world.kill(worker);
+        world.run_for(seconds * SECOND);
+    }
+    // What was in flight at the first failure may still have been committed.
+    let gain = world.status().jobs[0].iteration.0 - reached.0;
+    assert!(gain > 2, "the job committed nothing new for 60 s");
 }

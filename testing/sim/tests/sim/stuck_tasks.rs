@@ -1,6 +1,7 @@
 //! Tasks that stick where their worker knows little of their kernel, or on several workers.
 
 use stencil_programs::Call;
+use stencil_protocol::client::Request;
 use stencil_sim::{Micros, Mishap, ring_of_several_kernels};
 
 use crate::*;
@@ -243,4 +244,19 @@ fn a_task_that_sticks_after_a_rollback_keeps_the_bound_though_a_set_up_was_slow(
     stick(&mut world, 1, 1);
     let reached = world.status().jobs[0].iteration;
     expect_to_pass_within_the_bound(world, reached.0);
+}
+
+/// The worker ends itself a few seconds after the cancellation, since its task goes on.
+#[test]
+fn a_job_is_not_given_a_worker_that_is_still_in_a_task_of_a_cancelled_one() {
+    let mut world = started(0);
+    wait_for_task(&mut world, 5);
+    world.afflict_tasks(Mishap::Stuck);
+    world.add_job(spec("next"), ring(20, 50), false);
+    world.run_for(SECOND);
+    world.request(|key| Request::Cancel(key, NAME.into()));
+    assert!(world.run_until(200 * SECOND, |world| world.pids(Role::Driver).is_empty()));
+    let rollback = world.events(JobId(1)).into_iter().find(|event| is_resumed(&event.kind));
+    assert!(rollback.is_none(), "{rollback:?}");
+    assert_eq!(conclude(world)["a job finishes"], 1);
 }

@@ -33,9 +33,7 @@ enum Stage {
 pub(super) struct Exported(Mutex<BTreeMap<String, (Stage, VersionOf)>>);
 
 impl Exported {
-    /// Follows the absolute path with which each of an export's lines ends.
-    pub fn follow<'a>(&self, lines: impl Iterator<Item = &'a String>, version: VersionOf) {
-        let paths = lines.filter_map(|it| it.get(it.find('/')?..));
+    pub fn follow<'a>(&self, paths: impl Iterator<Item = &'a str>, version: VersionOf) {
         self.0.lock().extend(paths.map(|it| (it.into(), (Stage::Unchanged, version))));
     }
 

@@ -22,21 +22,27 @@ enum Seen {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Inherited(Mutex<BTreeMap<String, (Seen, VersionOf)>>);
+pub(super) struct Inherited(Mutex<BTreeMap<String, (Seen, VersionOf, Version)>>);
 
 impl Inherited {
-    /// Follows `path`, given a way to find its version, or else ceases to.
-    pub fn set(&self, path: &str, version: Option<VersionOf>) {
-        match version {
-            Some(version) => {
-                _ = self.0.lock().entry(path.into()).or_insert((Seen::Unused, version))
-            }
-            None => _ = self.0.lock().remove(path),
+    /// Follows `path`, given what was left there and a way to find its version, or else ceases to.
+    pub fn set(&self, path: &str, left: Option<Version>, version: VersionOf) {
+        let mut all = self.0.lock();
+        match left {
+            Some(left) => all.entry(path.into()).or_insert((Seen::Unused, version, left)).2 = left,
+            None => _ = all.remove(path),
         }
     }
 
+    /// What was left in those that this driver has not changed.
+    pub fn unchanged(&self) -> BTreeMap<String, Version> {
+        let all = self.0.lock();
+        let unchanged = all.iter().filter(|(_, it)| !matches!(it.0, Seen::Changed(_)));
+        unchanged.map(|(path, it)| (path.clone(), it.2)).collect()
+    }
+
     pub fn before_use(&self, path: &str, access: FileAccess) {
-        if let Some((seen, version)) = self.0.lock().get_mut(path) {
+        if let Some((seen, version, _)) = self.0.lock().get_mut(path) {
             *seen = match (*seen, access) {
                 (Seen::Changed(_), _) => *seen,
                 (_, FileAccess::Look | FileAccess::Read) => Seen::Read,
@@ -50,8 +56,8 @@ impl Inherited {
     fn take_found(&self, path: &str) -> Option<Version> {
         let mut all = self.0.lock();
         match all.get_mut(path)? {
-            (Seen::Changed(found), _) => found.take(),
-            &mut (ref mut seen, version) => {
+            (Seen::Changed(found), ..) => found.take(),
+            &mut (ref mut seen, version, _) => {
                 *seen = Seen::Unused;
                 drop(all);
                 version(path)

@@ -156,7 +156,7 @@ impl Mark {
     }
 }
 
-fn load_words<const N: usize>(file: &Path) -> Option<[u64; N]> {
+pub(super) fn load_words<const N: usize>(file: &Path) -> Option<[u64; N]> {
     let bytes = fs::read(file).ok()?;
     // The marks of a cluster of format 3 are the bare words.
     let bytes = if bytes.len() == 8 * N { &bytes } else { unseal(&mut &bytes[..])? };
@@ -165,7 +165,7 @@ fn load_words<const N: usize>(file: &Path) -> Option<[u64; N]> {
 }
 
 /// They are on disk before the change that they tell of can be.
-fn save_words(words: &[u64], file: &Path) -> io::Result<()> {
+pub(super) fn save_words(words: &[u64], file: &Path) -> io::Result<()> {
     let bytes = seal(&Vec::from_iter(words.iter().flat_map(|it| it.to_le_bytes())));
     // So few bytes are overwritten whole or not at all, and that takes only one sync.
     if let Some(mut file) = if_there(File::options().write(true).open(file))? {
@@ -177,29 +177,27 @@ fn save_words(words: &[u64], file: &Path) -> io::Result<()> {
 }
 
 /// Makes a folder of marks and the user's store around it, durably.
-fn make_folder(folder: &Path) -> io::Result<()> {
+pub(super) fn make_folder(folder: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     sync_changes(folder.ancestors().take(2))
 }
 
+pub(super) type FindStore = fn(&Path) -> Option<PathBuf>;
+
 /// `find` is that of [`Stores`].
-pub(super) fn place_of_mark(
-    find: fn(&Path) -> Option<PathBuf>,
-    job: u64,
-    path: &str,
-) -> Option<PathBuf> {
+pub(super) fn place_of_mark(find: FindStore, job: u64, path: &str) -> Option<PathBuf> {
     let name = format!("{job}/{:032x}", xxh3_128(path.as_bytes()));
     Some(find(stencil_model::folder_of(path).as_ref())?.join(name))
 }
 
 /// Where one job keeps its marks.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Stores {
     pub job: u64,
-    /// The job from whose export it was resumed.
-    pub exported: Option<u64>,
+    /// The job from whose export it was resumed, and then those that had led to that one.
+    pub exported: Vec<u64>,
     /// Gives the user's folder for the marks of the files in a folder.
-    pub find: fn(&Path) -> Option<PathBuf>,
+    pub find: FindStore,
     /// A folder that links to each store, so that it can be deleted.
     pub links: PathBuf,
 }
@@ -213,7 +211,7 @@ impl Stores {
     /// is known yet. An export outlasts its job, so this does too. Each path has only one.
     pub fn save_for_resumes(&self, path: &str, mark: &Mark, left: Option<u64>) -> io::Result<()> {
         let Some(file) = self.lasting_file_for(path) else { return Ok(()) };
-        let head = [self.job, self.exported.unwrap_or(self.job), left.unwrap_or(ABSENT)];
+        let head = [self.job, *self.exported.first().unwrap_or(&self.job), left.unwrap_or(ABSENT)];
         let words = [&head[..], &mark.words()].concat();
         save_words(&words, &file).or_else(|error| {
             make_folder(file.parent().ok_or(error)?)?;
@@ -221,16 +219,20 @@ impl Stores {
         })
     }
 
-    /// Whether `path` is as the exported job, or another resume of it, left it at `now` or later.
+    /// Whether `path` is as an exported job, or another resume of it, left it at `now` or later.
     /// A user who has edited it since has chosen that version.
     pub fn is_ahead_of_export(&self, path: &str, found: impl Fn() -> Found, now: u64) -> bool {
-        let load = |exported| {
+        let load = || {
             let [job, parent, left, mark @ ..] = load_words::<9>(&self.lasting_file_for(path)?)?;
-            [job, parent].contains(&exported).then(|| (left, Mark::from_words(mark), found()))
+            [job, parent]
+                .iter()
+                .any(|it| self.exported.contains(it))
+                .then(|| (left, Mark::from_words(mark), found()))
         };
-        self.exported.and_then(load).is_some_and(|(left, mark, found)| {
-            [ABSENT, found.digest].contains(&left) && mark.is_ahead(found, now)
-        })
+        !self.exported.is_empty()
+            && load().is_some_and(|(left, mark, found)| {
+                [ABSENT, found.digest].contains(&left) && mark.is_ahead(found, now)
+            })
     }
 
     pub fn lasting_file_for(&self, path: &str) -> Option<PathBuf> {

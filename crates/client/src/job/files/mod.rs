@@ -6,7 +6,9 @@
 //! fail the job if that turns out to have been a race, so no wait is needed for safety.
 
 mod access;
+mod descent;
 mod exported;
+mod exported_results;
 #[cfg(any(test, fuzzing))]
 #[path = "tests/fuzzing.rs"]
 pub mod fuzzing;
@@ -19,6 +21,7 @@ mod notes;
 mod reruns;
 mod spared;
 mod trail;
+mod updates;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -29,13 +32,14 @@ use stencil_model::files::{FileUse, Version};
 use stencil_model::{FileNote, Iteration, KernelId, Schema, StatementId, folder_of};
 use stencil_protocol::Attempt;
 use stencil_protocol::client::{InputFiles, KernelFiles, Refusal, TaskUses};
-use stencil_protocol::export::LOAD_KERNEL;
 
 pub use self::access::FileAccess;
+use self::descent::Descent;
 use self::known::Known;
 use self::marks::Stores;
 pub use self::spared::Spared;
 pub use self::trail::{EarlyUses, TrailUse};
+use self::updates::Updates;
 pub use self::watch::FileWatch;
 use self::watch::changes_names;
 use crate::session::{Cause, Session};
@@ -93,6 +97,9 @@ pub(super) struct Files {
     has_launched: bool,
     may_be_running: bool,
     has_skipped: bool,
+    /// The place up to which tasks' uses were known when this driver loaded the job's export.
+    loaded_at: u64,
+    updates: Updates,
     /// The paths that the driver has waited for, each with whether it was to change it.
     waited: BTreeSet<(String, bool)>,
     /// How often each use has been stated since the last wait or restart point.
@@ -123,7 +130,8 @@ impl Files {
         self.has_launched || self.has_skipped && self.known.has_uses()
     }
 
-    fn on_input(&self, path: &str, uses: TaskUses) {
+    fn on_task_uses(&mut self, path: &str, uses: TaskUses) {
+        self.updates.on_uses(path, uses, &self.watch);
         if uses.is_read && uses.changed.is_none() {
             self.watch.exported.on_read_by_task(path);
             self.watch.trail.on_input(path, self.watch.exported.names(path));
@@ -132,6 +140,10 @@ impl Files {
 
     pub(super) fn on_iteration(&self, iteration: Iteration) {
         self.watch.trail.on_iteration(iteration);
+    }
+
+    pub(super) fn on_loaded(&mut self) {
+        self.loaded_at = self.known.until;
     }
 
     pub(super) fn on_skipped(&mut self) {
@@ -167,13 +179,25 @@ impl Job {
         self.files.tools = tools;
         self.files.known.unobserved_since_ms = unobserved_since_ms;
         watch.protect(past.results.clone());
-        let lines =
-            past.origin.iter().flat_map(|it| it.contents.description.kernels.get(LOAD_KERNEL));
-        watch.exported.follow(lines.flatten(), tools.version);
+        if let Some((path, _)) =
+            changed.iter().find(|it| it.1 && watch.has_lost_exported(&it.0, tools))
+        {
+            return self.refuse(format!(
+                "the script has removed or replaced `{path}`, which held results from before the \
+                 export. Clear results before the first run, and not in the script; `stencil run \
+                 --resume-from` protects them. Restore the file if you can, and run the mended \
+                 script again"
+            ));
+        }
+        if let Some(origin) = &past.origin {
+            watch.exported.follow(origin.contents.description.paths_read_by_tasks(), tools.version);
+            watch.exported_versions.follow(&origin.contents.description, tools.version);
+        }
         let mut lost =
             changed.iter().find(|it| it.1 && watch.protects(&it.0)).map(|it| it.0.clone());
         if self.is_catching_up() {
             self.backend()?.wait_until(|session| session.has_heard())?;
+            changed.iter().filter(|it| !it.1).for_each(|it| self.state_addition_to_exported(&it.0));
             if let (None, Some(time_ms)) = (&lost, unobserved_since_ms) {
                 lost = self.destroyed_since(time_ms)?;
             }
@@ -195,17 +219,23 @@ impl Job {
         self.learn_of_files();
         if let Some((folder, job)) = trail.zip(self.incarnation()) {
             let links = folder.with_extension("stores");
-            let author = past.origin.as_ref().and_then(|it| it.contents.description.author);
-            let exported = author.map(|[job, _]| job);
+            let exported =
+                past.origin.iter().flat_map(|it| it.contents.description.jobs()).collect();
             let stores = Stores { job: job.0, exported, find: tools.marks, links };
             let is_rerun = past.logged > StatementId::default();
+            let origin = past.origin.as_ref().map(|it| &it.contents.description);
+            self.files.updates = Updates::new(Descent::new(stores.clone(), origin));
+            self.check_ancestors()?;
+            changed.iter().for_each(|it| _ = self.files.updates.on_change_by_driver(&it.0));
             watch.trail.open(folder, stores, is_rerun, unobserved_since_ms);
             watch.trail.add_early_uses(early);
-            let files = &self.files;
-            files.known.paths().for_each(|it| files.on_input(it, files.known.path(it)));
+            for path in Vec::from_iter(self.files.known.paths().cloned()) {
+                self.files.on_task_uses(&path, self.files.known.path(&path));
+            }
         }
         for path in early.inherited(unobserved_since_ms) {
             self.check_not_outdated(path, FileAccess::Read)?;
+            self.check_not_changed_later(path)?;
         }
         self.check_trail().map(|()| watch)
     }
@@ -324,10 +354,14 @@ impl Job {
         } else {
             self.follow_record(Cause::File)?;
         }
+        self.review_exported_results();
         self.check_as_left(path, access)?;
         if self.on_cluster.is_some() {
             self.state_uses()?;
             self.check_not_outdated(path, access)?;
+        }
+        if access == FileAccess::Read {
+            self.check_not_changed_later(path)?;
         }
         self.check_trail()?;
         // A rollback would have tasks read the path again, or put it back and write it again.
@@ -362,6 +396,7 @@ impl Job {
             self.note(FileNote::Unobserved { known: self.files.known.until, is_lasting: false });
         }
         self.release_inputs();
+        self.review_exported_results();
         if !is_observed && !self.is_repeating() {
             self.files.watch.exported.before_unobserved_program();
         }
@@ -443,6 +478,7 @@ impl Job {
         self.end_lasting_uses()?;
         self.learn_of_files();
         self.check_held_files()?;
+        self.review_exported_results();
         let files = &mut self.files;
         files.may_be_running = false;
         if std::mem::replace(&mut files.ordered_until, files.known.until) < files.known.until {
@@ -466,12 +502,9 @@ impl Job {
                 if uses.is_written && uses.changed >= Some(end.max(self.files.known.until)) {
                     self.files.newly_written.insert(path.clone());
                 }
-                self.files.on_input(path, *uses);
-                let is_inherited = uses.left.is_some() && uses.changed < Some(end);
-                self.files
-                    .watch
-                    .inherited
-                    .set(path, is_inherited.then_some(self.files.tools.version));
+                self.files.on_task_uses(path, *uses);
+                let left = uses.left.filter(|_| uses.changed < Some(end));
+                self.files.watch.inherited.set(path, left, self.files.tools.version);
             }
             let new = self.files.known.add(news, !self.files.has_launched);
             self.files.in_block.add(if self.block.is_empty() { Default::default() } else { new });
@@ -504,10 +537,18 @@ impl Job {
 
     /// Lets the script change the files that it has now caught up with.
     pub(super) fn review_results(&mut self, has_skipped: bool) {
+        self.review_exported_results();
         if !self.is_catching_up() {
-            self.files.watch.protect(Default::default());
+            self.files.watch.release_results();
         } else if has_skipped {
             self.files.watch.on_skipped();
+        }
+    }
+
+    /// The same for the results that its export names.
+    pub(super) fn review_exported_results(&self) {
+        if self.origin().is_some() && !self.is_behind_export() {
+            self.files.watch.release_exported_results();
         }
     }
 

@@ -51,7 +51,7 @@ impl Names {
                 [list, &list.with_extension("old")].map(|it| fs::read(it).unwrap_or_default());
             parts.iter().flat_map(|it| it.as_chunks().0).copied().collect()
         };
-        let jobs = [stores.job].into_iter().chain(stores.exported);
+        let jobs = [stores.job].into_iter().chain(stores.exported.first().copied());
         jobs.filter_map(|job| list_for(path, job, stores)).any(|list| {
             self.0.entry(list).or_insert_with_key(load).remove(&entry(path, is_made, moment))
         })

@@ -37,6 +37,7 @@ impl Job {
 
     /// Takes the uses that the watch has been told of. They come after all that has been launched.
     pub(in crate::job) fn state_uses(&mut self) -> Result<()> {
+        self.check_updates()?;
         if self.files.watch.trail.is_due() {
             self.check_trail()?;
         }
@@ -65,10 +66,9 @@ impl Job {
                 || access == FileAccess::Update && Stamp::of(&path) != before;
             if is_change {
                 self.files.watch.trail.after_change(&path);
+                self.files.updates.on_change_by_driver(&path);
             }
-            self.check_not_outdated(&path, access)?;
-            self.check_as_left(&path, access)?;
-            self.check_no_repeats(&path, access)?;
+            self.check_found(&path, access)?;
             let is_stated = is_change && place.is_none() && self.id().is_some();
             let exported = &self.files.watch.exported;
             let is_input = uses.is_read || exported.names(&path);
@@ -96,6 +96,8 @@ impl Job {
                     self.count_repeat(&path, access);
                 }
                 self.state_use(path, how(version));
+            } else if access == FileAccess::Add {
+                self.state_addition_to_exported(&path);
             } else if !is_change {
                 let is_log = uses.changed.is_some() && access == FileAccess::Read;
                 read_result = read_result.or((uses.is_written || is_log).then(|| path.clone()));
@@ -118,6 +120,14 @@ impl Job {
         self.check_trail()?;
         read_result.map_or(Ok(()), |path| self.check_no_replay(&path))?;
         self.save_after_change(has_changed_input)
+    }
+
+    /// Refuses a driver that has found another version of `path` than plain execution would.
+    fn check_found(&mut self, path: &str, access: FileAccess) -> Result<()> {
+        self.check_not_outdated(path, access)?;
+        self.check_as_left(path, access)?;
+        self.check_as_exported(path, access)?;
+        self.check_no_repeats(path, access)
     }
 
     /// States the files that were still being written when they were stated. The rerun of a finished
@@ -150,6 +160,7 @@ impl Job {
 
     /// Refuses a driver that has found a file as an earlier one left it, and not as that found it.
     pub(super) fn check_trail(&mut self) -> Result<()> {
+        self.check_updates()?;
         // A task of this driver's may have written it again, as after a retry.
         let end = self.backend()?.past().end.record;
         let is_inherited =
@@ -163,8 +174,7 @@ impl Job {
                     "tasks have read `{path}`, which the exported script went on to replace. Put it \
                      back as it was and resume again, or give each version of a file a name of its own"
                 );
-                self.fail(why.clone());
-                return self.refuse(why);
+                return self.fail_over_files(why);
             }
             Conflict::Read if path.ends_with('/') => format!(
                 "lists `{path}`, in which its earlier run later made or removed files. Give each \
@@ -247,8 +257,8 @@ impl Job {
             return Ok(());
         }
         self.refuse(format!(
-            "the script reads `{path}`, which holds some lines twice: a rollback could not tell its \
-             tasks' lines from others. Read it only once the job has ended, or give each partition \
+            "the script reads `{path}`, which holds some lines twice: a rollback or a resume could \
+             not tell its tasks' lines from others. Read it only once the job has ended, or give each partition \
              a file to which nothing else adds. The job is kept; run the mended script again"
         ))
     }
@@ -283,7 +293,7 @@ impl Job {
         }
     }
 
-    fn state_use(&mut self, path: String, how: DriverUse) {
+    pub(super) fn state_use(&mut self, path: String, how: DriverUse) {
         let is_lasting = self.files.watch.is_lasting(&path, how);
         self.note(FileNote::Used { path, how, known: self.files.before_uses.until, is_lasting });
     }

@@ -5,11 +5,14 @@ use std::ops::Bound;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
+use stencil_model::files::Version;
+use stencil_model::results::{ExportedResults, is_dated};
 use stencil_model::{DriverUse, folder_of};
 use stencil_protocol::client::{ResultKind, Results, folders_above};
 
 use super::access::{FileAccess, Stamp};
 use super::exported::Exported;
+use super::exported_results::ExportedVersions;
 use super::inherited::Inherited;
 use super::trail::{Trail, TrailUse};
 
@@ -21,10 +24,12 @@ pub struct FileWatch {
     /// The uses that the job expects to be repeated, and need not be told of.
     lasting: Mutex<BTreeSet<(String, FileAccess)>>,
     results: Mutex<Results>,
-    outputs: Mutex<Vec<String>>,
+    outputs: Mutex<BTreeMap<String, ()>>,
     has_compiled_code: AtomicBool,
     has_new_unobserved_code: AtomicBool,
     pub(super) exported: Exported,
+    exported_results: Mutex<ExportedResults>,
+    pub(super) exported_versions: ExportedVersions,
     pub(super) inherited: Inherited,
     pub(super) trail: Trail,
 }
@@ -38,6 +43,7 @@ impl FileWatch {
         if matches!(access, FileAccess::Update | FileAccess::Add) {
             self.exported.before_change_in_place(path);
         }
+        self.exported_versions.before_use(path, access);
         self.inherited.before_use(path, access);
         self.trail.before_use(path, TrailUse::Of(access));
         let stamp = if access == FileAccess::Update { Stamp::of(path) } else { Stamp::default() };
@@ -124,23 +130,76 @@ impl FileWatch {
 
     /// Protects these in place of any others.
     pub fn protect(&self, results: Results) {
+        let exported = results.iter().filter_map(|(path, kind)| match *kind {
+            ResultKind::Exported(maker) => Some((path.clone(), maker)),
+            _ => None,
+        });
+        *self.exported_results.lock() = exported.collect();
         *self.results.lock() = results;
+    }
+
+    pub(super) fn release_results(&self) {
+        self.results.lock().clear();
+    }
+
+    pub(super) fn release_exported_results(&self) {
+        *self.exported_results.lock() = ExportedResults::default();
+    }
+
+    /// Whether this use could destroy a result from before the job's export.
+    pub fn endangers_export(&self, path: &str, access: FileAccess) -> bool {
+        let is_removal = access == FileAccess::Remove;
+        (is_removal || matches!(access, FileAccess::Update | FileAccess::Replace))
+            && self.exported_results.lock().is_at_stake(
+                path,
+                is_removal,
+                stencil_paths::size_of_data,
+            )
+            && !self.is_of_output(path)
+    }
+
+    /// Whether `path` is such a log, and has lines from after the export.
+    pub fn has_outgrown_export(&self, path: &str) -> bool {
+        std::fs::metadata(path)
+            .is_ok_and(|it| self.exported_results.lock().has_grown(path, it.len()))
+    }
+
+    /// Whether a file that has been destroyed at `path` was such a result.
+    pub(super) fn has_lost_exported(&self, path: &str, tools: super::FileTools) -> bool {
+        self.exported_results.lock().is_lost(path, tools.version)
     }
 
     /// Whether to remove or empty what is at `path` would destroy a result of the job.
     pub fn protects(&self, path: &str) -> bool {
         let results = self.results.lock();
-        if results.is_empty() || self.is_in_output(path) {
+        if results.is_empty() || self.is_of_output(path) {
             return false;
         }
         let is_below = |kind| folders_above(path).any(|it| results.get(it) == Some(&kind));
-        let is_result = |it: &_| !matches!(it, ResultKind::Exempt | ResultKind::Rewritten(_));
+        let is_result = |it: &_| {
+            !matches!(it, ResultKind::Exempt | ResultKind::Rewritten(_) | ResultKind::Exported(_))
+        };
         let inside = format!("{path}/");
         let later = results.range::<str, _>((Bound::Included(&*inside), Bound::Unbounded));
         let below = later.take_while(|it| it.0.starts_with(&inside)).map(|it| it.1);
         results.get(path).into_iter().chain(below).any(is_result)
             || is_below(ResultKind::Tree)
+            || is_dated(&results, path, &ResultKind::Tree)
             || is_below(ResultKind::Forgotten) && !results.contains_key(path)
+    }
+
+    /// Whether the job's tasks or one of its outputs have written the file at `path`.
+    pub fn has_written(&self, path: &str) -> bool {
+        let results = self.results.lock();
+        results.get(path) == Some(&ResultKind::OfTask)
+            || folders_above(path)
+                .chain([path])
+                .any(|it| results.get(it) == Some(&ResultKind::Tree))
+    }
+
+    /// What an earlier driver's tasks have left in the files that nothing has changed since in this job.
+    pub fn left_by_earlier_tasks(&self) -> BTreeMap<String, Version> {
+        self.inherited.unchanged()
     }
 
     /// Whether it is a result of a task that `path` exists, or that it does not.
@@ -154,12 +213,17 @@ impl FileWatch {
 
     /// From now on, the folder is Stencil's own business.
     pub(super) fn add_output(&self, folder: String) {
-        self.outputs.lock().push(folder);
+        self.outputs.lock().insert(folder, ());
     }
 
     /// Whether `path` lies in the folder of an output that this driver writes.
     pub fn is_in_output(&self, path: &str) -> bool {
-        self.outputs.lock().iter().any(|folder| std::path::Path::new(path).starts_with(folder))
+        self.outputs.lock().keys().any(|folder| std::path::Path::new(path).starts_with(folder))
+    }
+
+    /// The same, or else whether it is a file of one that is split by dates.
+    fn is_of_output(&self, path: &str) -> bool {
+        self.is_in_output(path) || is_dated(&self.outputs.lock(), path, &())
     }
 
     pub(super) fn is_empty(&self) -> bool {

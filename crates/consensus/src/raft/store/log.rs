@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use super::disk::{Change, Contents, Disk, Identity, Work};
-use crate::raft::types::{Entry, Record, Types, Vote, entry_run, entry_weight};
+use crate::raft::types::{Entry, Record, Types, Vote, entry_fingerprint, entry_run, entry_weight};
 use crate::rejoin::{Founding, WitnessLists};
 use crate::{LogId, MemberId, Membership, RunId};
 
@@ -106,6 +106,16 @@ impl LogStore {
         let Contents { entries, landmarks, .. } = &*self.0.contents.lock();
         let found = landmarks.iter().filter_map(|index| entries.get(index));
         found.chain(entries.values().next_back()).map(|it| (it.log_id, entry_run(it))).collect()
+    }
+
+    /// That of this entry, if the log holds it.
+    pub fn fingerprint(&self, log_id: LogId) -> Option<u64> {
+        let contents = self.0.contents.lock();
+        contents
+            .entries
+            .get(&log_id.index())
+            .filter(|it| it.log_id == log_id)
+            .map(entry_fingerprint)
     }
 
     /// The last entry that has been appended and synced since the log was opened.

@@ -219,6 +219,7 @@ fn export_of(
     let id = job.exports.next_id(checkpoint, iteration);
     // A fallback was described before the runs that have begun since.
     contents.description.ancestors = job.exports.ancestors(id);
+    contents.description.note_folder(folder);
     let export = Export::new(folder, id, manifest, contents, page);
     let export = Box::new(export.with_umask(job.exports.umask(folder)));
     let written =

@@ -13,7 +13,9 @@ pub(super) mod record;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_checkpoint::{COPIES, Copysets, Demand, Inventory, Load, Safety, Schedule};
+use stencil_checkpoint::{
+    COPIES, Copysets, Demand, Inventory, Load, Safety, Schedule, binding_cap_ms,
+};
 use stencil_protocol::{CheckpointId, ConfirmationId, MachineName, PackId};
 
 use self::cap::LostWorkCap;
@@ -45,6 +47,8 @@ pub(super) struct Checkpointer {
     proof: Proof,
     has_too_few_machines: bool,
     has_too_few_disks: bool,
+    /// No checkpoint can be expected that would keep the user's cap, and the log has been told.
+    has_cap_lapsed: bool,
     /// Whether the latest checkpoint began because input files may change.
     is_for_files: bool,
     /// Since when the pending checkpoint has lacked only third copies, while the driver waits for it.
@@ -69,6 +73,7 @@ const TOO_FEW_MACHINES: &str = "no checkpoint can be saved, since fewer than thr
     and not drained; a failure would undo all work since the last one, or since the start";
 const TOO_FEW_DISKS: &str = "no checkpoint can be saved, since a disk has stopped answering and no \
     other can take its place; a failure would undo all work since the last one, or since the start";
+const CAP_LAPSES: &str = "; the job goes on beyond its cap on lost work until it can save";
 
 impl Checkpointer {
     /// Call it when an attempt begins or ends, or is inherited from another leader.
@@ -99,6 +104,7 @@ impl Checkpointer {
         if std::mem::replace(&mut self.saved, job.checkpoints.manifest.saved()) < self.saved {
             schedule.on_saved(now_ms);
             self.cut_off.clear();
+            self.has_cap_lapsed &= job.checkpoints.is_provisional();
         }
     }
 
@@ -123,14 +129,22 @@ impl Checkpointer {
         !self.lacks_stores() && !self.is_leaving_cut_off(state, job)
     }
 
+    /// Whether the job may be held for a checkpoint. A cap that its user set lapses only once that is said.
+    pub fn does_cap_apply(&self, state: &State, job: &Job) -> bool {
+        match job.spec.is_cap_firm {
+            true => self.has_firm_cap(job) && !self.has_cap_lapsed,
+            false => self.can_save(state, job),
+        }
+    }
+
     /// A job that began on too few machines has never had a checkpoint to be held for. One whose
     /// record is lost may never have another, and can only finish.
-    pub fn does_cap_apply(&self, state: &State, job: &Job) -> bool {
-        if !job.spec.is_cap_firm {
-            return self.can_save(state, job);
-        }
+    fn has_firm_cap(&self, job: &Job) -> bool {
         let is_beyond_saving = job.checkpoints.lost_pages.is_some() && self.lacks_stores();
-        (job.checkpoints.has_replicated() || !self.has_too_few_machines) && !is_beyond_saving
+        job.spec.is_cap_firm
+            && binding_cap_ms(&job.spec).is_some()
+            && (job.checkpoints.has_replicated() || !self.has_too_few_machines)
+            && !is_beyond_saving
     }
 
     /// Whether the driver must wait for a checkpoint to shorten the history. A job that has never
@@ -197,6 +211,20 @@ impl Checkpointer {
         let are_few = inventory.lacks_answering_disks(now.ms);
         if !std::mem::replace(&mut self.has_too_few_disks, are_few) && are_few {
             out.propose_for_job(job, JobOp::NotSaved(None, TOO_FEW_DISKS.into()));
+        }
+        self.check_cap(job, out);
+    }
+
+    /// Lets the cap lapse, after saying so, once no checkpoint can be expected. A provisional one could
+    /// keep it, but also strand the job (`journal/bugs/leader-20-cap-while-nothing-is-saved.md`).
+    fn check_cap(&mut self, job: &Job, out: &mut Output) {
+        let why = job.checkpoints.not_saved.as_deref();
+        let why = why.filter(|_| self.has_firm_cap(job) && self.lacks_stores());
+        if !std::mem::replace(&mut self.has_cap_lapsed, why.is_some())
+            && let Some(why) = why
+        {
+            let reason = format!("{}{CAP_LAPSES}", why.trim_end_matches(CAP_LAPSES));
+            out.propose_for_job(job, JobOp::NotSaved(None, reason));
         }
     }
 

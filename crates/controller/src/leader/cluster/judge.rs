@@ -22,7 +22,10 @@ pub fn judge(
         Request::Drain { ref machine, drained, .. } => {
             check_drain(state, registry, jobs, machine, drained, now)?;
         }
-        Request::Open(..) | Request::Submit { .. } => return Ok(Ask::Begin(request)),
+        Request::Open(_, ref spec) => {
+            return state.check_made_name(spec).map(|()| Ask::Begin(request));
+        }
+        Request::Submit { .. } => return Ok(Ask::Begin(request)),
         _ => {}
     }
     Ok(Ask::Request(request))
@@ -36,7 +39,16 @@ fn plan_move(state: &State, jobs: &Jobs, name: &str, moves: Moves) -> Result<Ask
         return Err(Refusal::Invalid(why));
     };
     let held = |rank| ranks.state_bytes_of(rank);
-    let planner = job.placement.planner(&job.run.structure, &held);
+    let unfitness = |id| {
+        let machine = &job.allocation.get(id)?.info.name.machine;
+        if ranks.absent().contains_key(&id) {
+            return Some("is not alive; pick another");
+        }
+        let is_out = state.excluded.contains_key(machine) || job.unlike.contains_key(machine);
+        is_out.then_some("is on a machine that gets no work; pick another")
+    };
+    let is_unfit = |id| unfitness(id).is_some();
+    let planner = job.placement.planner(&job.run.structure, &held).avoiding(&is_unfit);
     let plan = match moves {
         Moves::Count(count) => planner.count(count),
         Moves::Named(partitions, None) => planner.named(&partitions, None),
@@ -46,10 +58,8 @@ fn plan_move(state: &State, jobs: &Jobs, name: &str, moves: Moves) -> Result<Ask
             let Some(to) = rank else {
                 return refuse("is not one of the job's workers; `stencil status` lists them");
             };
-            if ranks.absent().contains_key(&to) {
-                return refuse("is not alive; pick another");
-            } else if state.excluded.contains_key(&worker.machine) {
-                return refuse("is on a machine that gets no work; pick another");
+            if let Some(why) = unfitness(to) {
+                return refuse(why);
             }
             planner.named(&partitions, Some(to))
         }

@@ -6,7 +6,9 @@ use std::net::SocketAddr;
 use stencil_protocol::client::Resources;
 use stencil_protocol::node::{FolderMarks, FromNode, Hello, ToNode, WorkerProcess};
 use stencil_protocol::worker::{self, ToWorker, WorkerInfo};
-use stencil_protocol::{FailureDomain, Incarnation, JobId, MachineName, Timeouts, WorkerName};
+use stencil_protocol::{
+    Assignment, FailureDomain, Incarnation, JobId, MachineName, Timeouts, WorkerName,
+};
 
 use crate::leader::Output;
 use crate::state::Job;
@@ -74,6 +76,9 @@ pub struct Registry {
     builtins: Option<Vec<String>>,
     /// The workers that must be restarted before they are given another job.
     used: BTreeMap<(WorkerName, Incarnation), Used>,
+    /// The workers that were told to leave an assignment, and when, until they say that they have.
+    /// One whose task goes on ends itself, which would roll back any job that had been given it.
+    vacating: BTreeMap<ConnId, (Assignment, u64)>,
     /// When a worker last came or went.
     changed_ms: u64,
 }
@@ -142,11 +147,13 @@ impl Registry {
         self.round_trips_us.insert(worker.name.machine.clone(), hello.round_trip_us);
         self.sessions.entry(worker.name.clone()).or_default().insert(worker.incarnation, conn);
         self.workers.insert(conn, worker);
+        self.vacating.extend(hello.leaving.map(|assignment| (conn, (assignment, now_ms))));
         (self.builtins, self.changed_ms) = (Some(hello.builtins.clone()), now_ms);
     }
 
     pub fn remove_worker(&mut self, conn: ConnId, now_ms: u64) -> Option<WorkerInfo> {
         let worker = self.workers.remove(&conn)?;
+        self.vacating.remove(&conn);
         let runs = self.sessions.get_mut(&worker.name)?;
         runs.remove(&worker.incarnation);
         if runs.is_empty() {
@@ -327,7 +334,30 @@ impl Registry {
         let is_free = |name: &&WorkerName| {
             state.holder(name).is_none() && !state.excluded.contains_key(&name.machine)
         };
-        self.sessions.keys().filter(is_free).filter_map(|name| self.usable(name))
+        let has_left =
+            |it: &&WorkerInfo| self.session(it).is_some_and(|c| !self.vacating.contains_key(&c));
+        self.sessions.keys().filter(is_free).filter_map(|name| self.usable(name)).filter(has_left)
+    }
+
+    /// Tells a worker to leave an assignment. It is not idle until it [has](Self::on_left). One that
+    /// is not connected says where it stands in its next hello.
+    pub fn dismiss(
+        &mut self,
+        worker: &WorkerInfo,
+        from: Assignment,
+        now_ms: u64,
+        out: &mut Output,
+    ) {
+        if let Some(conn) = self.session(worker) {
+            self.vacating.insert(conn, (from, now_ms));
+            out.tell_worker(conn, ToWorker::Leave(from));
+        }
+    }
+
+    pub fn on_left(&mut self, conn: ConnId, assignment: Assignment) {
+        if self.vacating.get(&conn).is_some_and(|&(awaited, _)| awaited == assignment) {
+            self.vacating.remove(&conn);
+        }
     }
 
     /// Notes that `worker` has left a job with native code, unless a rollback has taken it back at
@@ -340,9 +370,12 @@ impl Registry {
         }
     }
 
-    /// Whether the successor of a used worker should connect at any moment.
+    /// Whether the successor of a used worker should connect at any moment, or a worker should say
+    /// that it has left its job.
     pub fn expects_fresh_worker(&self, now_ms: u64) -> bool {
+        let is_recent = |&(_, since_ms): &(_, u64)| now_ms < since_ms + self.timeouts.failure_ms();
         self.used.values().any(|used| now_ms < used.since_ms + RETURN_MS)
+            || self.vacating.values().any(is_recent)
     }
 
     /// Orders the restart of used workers. Returns whether any worker has become usable.

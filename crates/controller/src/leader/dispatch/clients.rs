@@ -94,7 +94,7 @@ impl Leader {
             Request::Receipt(key) => Some(Reply::Receipt(state.receipt(key))),
             Request::Results { name, is_repeated } => {
                 let job = state.named(&name).filter(|job| is_repeated || job.outcome().is_none());
-                Some(Reply::Results(job.map(|job| job.results()).unwrap_or_default()))
+                Some(Reply::Results(job.map(|job| state.results_from(job)).unwrap_or_default()))
             }
             Request::Why(name) => {
                 let job = named(name)?;

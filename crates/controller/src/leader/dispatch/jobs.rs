@@ -40,7 +40,7 @@ impl Leader {
                             .into_iter()
                             .for_each(|fetching| fetching.on_lost(assignment.rank));
                     }
-                    self.registry.tell_worker(&mut self.out, &worker, ToWorker::Leave(assignment));
+                    self.registry.dismiss(&worker, assignment, self.now.ms, &mut self.out);
                 }
                 Effect::Strayed { job, key, refusal } => {
                     self.jobs.touch(job).driver.turn_away(key, refusal, &mut self.out);

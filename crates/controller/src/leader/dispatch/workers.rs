@@ -30,6 +30,10 @@ impl Leader {
         let assignment = match &mut message {
             FromWorker::Hello(_) | FromWorker::IsCurrent(..) | FromWorker::Paused { .. } => return,
             FromWorker::Pong => return self.health.on_pong(machine, now),
+            FromWorker::Left(assignment) => {
+                self.allocator.mark_dirty();
+                return self.registry.on_left(conn, *assignment);
+            }
             FromWorker::LinkWorks { address } => {
                 let to = self.registry.all_usable().find(|worker| worker.address == *address);
                 let Some(to) = to else { return };
@@ -166,7 +170,9 @@ impl Leader {
             Some((held, granted)) if Some(held) == assignment => (Some(granted), None),
             assigned => (None, assigned),
         };
-        stale.into_iter().for_each(|(held, _)| self.out.tell_worker(conn, ToWorker::Leave(held)));
+        if let Some((held, _)) = stale {
+            self.registry.dismiss(worker, held, now, &mut self.out);
+        }
         if let Some((job, Assignment { rank, .. })) = holder.zip(assignment) {
             let led = self.jobs.touch(job.id);
             led.driver.fetching().into_iter().for_each(|fetching| fetching.on_lost(rank));

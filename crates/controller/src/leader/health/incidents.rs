@@ -80,16 +80,19 @@ impl Health {
             let reason = "the machines that it could not reach seem to be at fault".into();
             out.propose(Op::Readmit { machine, reason });
         }
-        let now_ms = incident.at_ms;
+        let Incident { at_ms: now_ms, are_links_wedged, .. } = incident;
         self.incidents.retain(|past| past.at_ms + self.tolerances.incident_memory_ms > now_ms);
         self.incidents.push_back(incident);
         for (machine, reason) in actions.unfit {
             self.incidents.iter_mut().for_each(|past| _ = past.culprits.remove(&machine));
             // A drained machine stays drained, so a probation of it would never end.
-            let until = match actions.cut_off.remove(&machine) {
+            let mut until = match actions.cut_off.remove(&machine) {
                 Some(peers) if !state.is_drained(&machine) => self.cut_off(&machine, peers, now_ms),
                 _ => QuarantineEnd::Time { wall_ms: now.wall_ms + self.tolerances.quarantine_ms },
             };
+            if are_links_wedged && let QuarantineEnd::Probation { healthy_ms, .. } = &mut until {
+                *healthy_ms = self.tolerances.probation_max_ms;
+            }
             self.proposal = out.propose(Op::Quarantine(machine, Quarantine { reason, until }));
         }
     }

@@ -45,6 +45,8 @@ pub(super) struct Incident {
     pub unrestored: BTreeSet<MachineName>,
     /// The broken links between machines that were both alive, from the one that complained.
     pub links: BTreeSet<(MachineName, MachineName)>,
+    /// Whether those links keep their connections, and so would pass any test.
+    pub are_links_wedged: bool,
 }
 
 /// What this leader has seen of the machines' health.

@@ -66,16 +66,26 @@ impl Committer {
 
     /// Logs the uses of files before this place in the record.
     fn log_files(&mut self, job: &Job, until: u64, out: &mut Output) {
-        // Two partitions that did the same stand for any number, as when all add to one log.
+        let mut uses = Vec::from_iter(self.files.extract_if(.., |it| it.serial.block < until));
+        let mut spans = BTreeMap::new();
+        for (used, (from, to)) in uses.iter().filter_map(|it| Some((it, it.log_lengths()?))) {
+            let span = spans.entry((used.serial, used.path.clone())).or_insert((from, to));
+            *span = (span.0.min(from), span.1.max(to));
+        }
+        // Two partitions that did the same stand for any number, as when all add to one log. But
+        // only its first and its last task know how long that was before and after the launch.
         let mut seen = BTreeMap::<_, BTreeSet<_>>::new();
         let is_new = |it: &FileUse| {
             let is_plain = matches!(it.change, None | Some(FileChange::Appended { .. }));
             let key = (it.serial, it.path.clone(), it.found, it.change.is_some(), it.set_up);
-            let partitions = seen.entry(key).or_default();
+            let ends = it.log_lengths().map(|(from, to)| {
+                let span = spans[&(it.serial, it.path.clone())];
+                (from == span.0, to == span.1)
+            });
+            let partitions = seen.entry((key, ends)).or_default();
             !is_plain || partitions.len() < 2 && partitions.insert(it.partition)
         };
-        let finished = self.files.extract_if(.., |it| it.serial.block < until);
-        let mut uses = Vec::from_iter(finished.filter(is_new));
+        uses.retain(is_new);
         uses.sort_by_key(|it| it.serial);
         while !uses.is_empty() {
             // The tasks of one launch are judged together.

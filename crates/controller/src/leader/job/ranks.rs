@@ -332,7 +332,8 @@ impl Ranks {
             let secured = Secured {
                 committed: job.run.committed,
                 saved: job.history.base.record,
-                oldest: job.oldest_mark().record,
+                // An export takes the versions of tasks' files from their copies for rollbacks.
+                oldest: if job.exports.request.is_some() { 0 } else { job.oldest_mark().record },
                 pending: job.checkpoints.pending.as_ref().map(|it| it.mark.record),
                 is_due_soon: self.expects_checkpoint,
             };
@@ -361,6 +362,7 @@ impl Ranks {
         let (schema, templates) = (joining.schema.clone(), joining.templates.clone());
         let (assignment, position) = (job.assignment(id), batch.from);
         let (incarnation, debugging) = (job.incarnation, job.debugging());
+        let exported_results = job.results_kept_from(&schema);
         let join = Box::new(Join {
             assignment,
             incarnation,
@@ -372,6 +374,7 @@ impl Ranks {
             umask: job.spec.umask.clone(),
             began_ms: job.run.placed_ms,
             undoing: job.files.ledger().undoing.clone(),
+            exported_results,
         });
         self.tell(id, ToWorker::Join(join), out);
         self.views.entry(id).and_modify(|view| {

@@ -14,7 +14,10 @@ use crate::state::Job;
 
 const KEPT_BYTES_MAX: usize = 1 << 20;
 /// A thousand workers can print more than a driver could show.
-const FORWARDED_BYTES_PER_SECOND: usize = 256 << 10;
+const FORWARDED_BYTES_PER_MS: u64 = 256;
+/// This much more may come at once, as when all workers print in one step, or after a failover.
+const BURST_BYTES_MAX: u64 = 4 << 20;
+const CUT_SHORT: &str = "[output cut short; all of it is in the workers' logs]";
 /// Lines that were sent this long before a driver spoke are taken to have reached it, if it stayed.
 const IN_FLIGHT_MS: u64 = 1000;
 /// The source of what a submitted driver prints.
@@ -25,8 +28,11 @@ pub struct Transcript {
     entries: VecDeque<Printed>,
     bytes: usize,
     count: u64,
-    second: u64,
-    forwarded_bytes: usize,
+    /// How far forwarding is ahead of its rate, and when that was so.
+    burst_bytes: u64,
+    burst_ms: u64,
+    /// When the driver was last told that lines were left out.
+    cut_ms: Option<u64>,
     /// Two times at which the driver spoke, by the entries' clock. Only the earlier one counts, since
     /// a driver that has been deaf or paused still speaks just before it drops its connection unread.
     driver_heard_ms: [u64; 2],
@@ -62,12 +68,18 @@ impl Transcript {
         }
     }
 
-    fn may_forward(&mut self, bytes: usize, now_ms: u64) -> bool {
-        if std::mem::replace(&mut self.second, now_ms / 1000) != now_ms / 1000 {
-            self.forwarded_bytes = 0;
+    /// What to send for `lines` of this size: themselves, or now and then a word that they are left out.
+    fn ration(&mut self, lines: ToDriver, bytes: u64, now_ms: u64) -> Option<ToDriver> {
+        let passed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.burst_ms, now_ms));
+        self.burst_bytes = self.burst_bytes.saturating_sub(passed_ms * FORWARDED_BYTES_PER_MS);
+        if self.burst_bytes + bytes <= BURST_BYTES_MAX {
+            self.burst_bytes += bytes;
+            return Some(lines);
         }
-        self.forwarded_bytes += bytes;
-        self.forwarded_bytes <= FORWARDED_BYTES_PER_SECOND
+        self.cut_ms.is_none_or(|cut_ms| now_ms >= cut_ms + 1000).then(|| {
+            self.cut_ms = Some(now_ms);
+            ToDriver::Notice(CUT_SHORT.into())
+        })
     }
 
     /// Keeps what a worker or else the driver has printed, and passes a worker's lines on to the driver.
@@ -82,7 +94,7 @@ impl Transcript {
     ) {
         if let (Some(worker), Some(driver)) = (&worker, driver)
             && let Some(lines) = for_driver(job, &worker.to_string(), &text)
-            && self.may_forward(text.len(), now.ms)
+            && let Some(lines) = self.ration(lines, text.len() as u64, now.ms)
         {
             out.tell_driver(driver, lines);
         }

@@ -53,6 +53,8 @@ pub(super) struct Recovery {
     waiting: Proposal,
     /// The rank that complained of each broken link, and the rank to which it led.
     broken_links: BTreeSet<(RankId, RankId)>,
+    /// Whether the job has hung. The broken links are then those that swallowed its messages.
+    has_hung: bool,
     /// Ranks that could not read the checkpoint.
     unrestored: BTreeSet<RankId>,
     /// Ranks that the leader had restarted for a task that seemed stuck. That is not held against
@@ -217,6 +219,8 @@ impl Recovery {
         if let Some((iteration, reason)) = hang.filter(|_| !self.is_thwarted) {
             out.propose_for_attempt(job, AttemptOp::Hung(iteration, reason));
             ranks.raise(format!("the job hung in iteration {iteration}"));
+            self.broken_links.extend(self.watchdog.wedged_links());
+            self.has_hung = true;
             return Vec::new();
         }
         for (rank, _) in job.allocation.iter() {
@@ -350,7 +354,7 @@ impl Recovery {
         let live = |id| machine(id).filter(|_| !lost.contains_key(id));
         let links = self.broken_links.iter().filter_map(|(a, b)| live(a).zip(live(b))).collect();
         let unrestored = self.unrestored.iter().filter_map(machine).collect();
-        Incident { at_ms, culprits, unrestored, links }
+        Incident { at_ms, culprits, unrestored, links, are_links_wedged: self.has_hung }
     }
 
     /// The absent ranks that are not expected back, with what became of each.

@@ -1,20 +1,23 @@
 //! Decides when to probe the ranks of a job that is not advancing, and finds from their replies
 //! a hang in which every rank is alive (`journal/hangs.md`).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_model::Iteration;
 use stencil_protocol::words::list;
-use stencil_protocol::worker::ProbeReply;
+use stencil_protocol::worker::{Cause, ProbeReply};
 use stencil_protocol::{Position, RankId};
 
 use crate::leader::observe::waits::{describe, name_of, urgency};
 use crate::state::Job;
 
-/// This many rounds in a row with nothing done make a hang. Together they take twice as long as
-/// the slowest timeout of a connection, which explains a stall better. The number doubles with each
-/// hang in a row, so a message on a link that is merely very slow gets through in the end.
-const STILL_ROUNDS_FIRST: u64 = 12;
+/// This many rounds in a row with nothing done make a hang. Together they take longer than the
+/// slowest timeout of a connection, which explains a stall better, and leave time to recover within
+/// the bound of promise 9. The number doubles with each hang in a row, so a message that a proxy
+/// passes on very slowly gets through in the end.
+const STILL_ROUNDS_FIRST: u64 = 8;
+/// A rank that ignores more rounds than this is deadlocked.
+const IGNORED_ROUNDS_FIRST: u64 = 12;
 
 /// The grant and the fetch that the job waits for its ranks to finish.
 pub type Awaited = [Option<Position>; 2];
@@ -72,11 +75,31 @@ impl Watchdog {
         true
     }
 
-    /// Whether this rank has ignored as many rounds as make a hang. It gets twice as many after each
+    /// Whether this rank has ignored too many rounds. It gets twice as many after each
     /// attempt that has committed nothing, in case it is only slow to read its grant.
     pub fn is_mute(&self, rank: RankId, futile_attempts: u32) -> bool {
         let ignored = self.rounds - self.replied_in.get(&rank).copied().unwrap_or(0);
-        ignored > STILL_ROUNDS_FIRST << futile_attempts.min(32)
+        ignored > IGNORED_ROUNDS_FIRST << futile_attempts.min(32)
+    }
+
+    /// The links that have swallowed a message of a job that has hung, each from the rank that waits
+    /// to the rank that it waits for. A rank that is no further back has sent what it owes.
+    pub fn wedged_links(&self) -> BTreeSet<(RankId, RankId)> {
+        let wait_of = |rank: RankId| self.earlier.get(&rank)?.wait.as_ref();
+        let links = self.earlier.keys().filter_map(|&rank| {
+            let own = wait_of(rank)?;
+            let (Cause::Halo { rank: peer, .. } | Cause::Reduction(peer) | Cause::Move(peer)) =
+                own.cause
+            else {
+                return None;
+            };
+            let theirs = wait_of(peer).filter(|_| peer != rank)?;
+            // In one reduction, a rank may owe nothing yet because it waits for a third.
+            let awaits_third = matches!(theirs.cause, Cause::Reduction(third) if third != rank);
+            (theirs.tick > own.tick || (theirs.tick == own.tick && !awaits_third))
+                .then_some((rank, peer))
+        });
+        links.collect()
     }
 
     /// If the job has hung: in which iteration, and what to tell the user.

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use stencil_model::files::FileUse;
+use stencil_model::results::{ExportedResults, Maker, is_past_set_up};
 use stencil_model::{Arg, FieldId, Iteration, PartitionId, RestartPoint, ValueId};
 use stencil_protocol::JobId;
 use stencil_protocol::client::{
@@ -70,6 +72,24 @@ impl Job {
         }
         job.exports.begin_import(origin);
         Ok(job)
+    }
+
+    pub(super) fn exported_results(&self) -> impl Iterator<Item = (String, Maker)> {
+        let all = self.exports.origin.iter().flat_map(|it| it.contents.description.results());
+        all.map(|it| (it.path.into(), it.maker))
+    }
+
+    /// What a worker that begins with this schema must keep from the tasks of a resumed set-up.
+    pub fn results_kept_from(&self, schema: &stencil_model::Schema) -> ExportedResults {
+        if is_past_set_up(schema) { Default::default() } else { self.exported_results().collect() }
+    }
+
+    /// Fails if these tasks have found a result of the job's export as its set-up has left that.
+    pub(super) fn check_not_set_back(&self, uses: &[FileUse]) -> Result<(), String> {
+        let known = self.exports.origin.as_ref().zip(self.history.first_point());
+        known.map_or(Ok(()), |(origin, first)| {
+            self.files.ledger().check_not_set_back(uses, first.record, &origin.contents.description)
+        })
     }
 
     /// Whether it was made from an export, and nobody has come to drive it yet.
@@ -186,6 +206,15 @@ impl Job {
             && self.export_needs_checkpoint()
     }
 
+    /// Whether the job has got to where its last export is cut, and must go no further.
+    pub(super) fn is_at_last_export(&self) -> bool {
+        let is_cut = |from| {
+            let mut marks = self.checkpoints.pending.iter().chain(&self.checkpoints.saved);
+            marks.any(|it| from <= it.mark.statement && self.is_export_boundary(it.mark))
+        };
+        self.exports.is_last && self.exports.wanted_from().is_none_or(is_cut)
+    }
+
     /// Whether an export of the saved checkpoint would need pages of the record that are lost.
     pub fn is_export_unresumable(&self) -> bool {
         self.checkpoints.lost_pages.is_some() && !self.history.is_at_point(self.history.base)
@@ -229,7 +258,13 @@ impl Job {
                 description.kernels.entry(kernel.name.clone()).or_default();
             hashes.insert(code_hash(kernel));
         }
-        let carried = self.files.ledger().carried_at(mark.record);
+        let mut carried = self.files.ledger().carried_at(mark.record);
+        let resumed_from = self.exports.origin.as_ref().map(|it| &it.contents.description);
+        // With no record to answer them, a resume runs the launches of its set-up again.
+        let loop_begins = history.first_point().map_or(0, |it| it.record);
+        let places = if description.record.is_none() { loop_begins } else { 0 }..mark.record;
+        carried.extend(self.files.ledger().results_of(loop_begins, places, resumed_from));
+        carried.extend(resumed_from.map(Description::line_for_successor));
         if !carried.is_empty() {
             description.kernels.insert(LOAD_KERNEL.into(), carried);
         }
@@ -275,7 +310,11 @@ impl Job {
                 "the job keeps no older checkpoint; export it without --older".into(),
             ));
         }
-        let from = self.committed.statement;
+        let from = match how {
+            // The workers will run all that they have been granted.
+            Exporting::Last => self.committed.statement.max(self.run.sequenced.statement),
+            _ => self.committed.statement,
+        };
         self.exports.want(folder, how, from, cx.time_ms).map_err(Refusal::Invalid)?;
         if how != Exporting::Stop {
             self.exports.add_receipt(key, Receipt::Exporting);

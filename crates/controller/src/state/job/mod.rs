@@ -298,13 +298,14 @@ impl Job {
         match op {
             AttemptOp::Commit(until, advance) => self.commit(until, advance, cx),
             AttemptOp::Files(until, uses) => {
+                let as_exported = self.check_not_set_back(&uses);
                 let (base, head_structure) = (self.oldest_mark(), &self.history.head_structure);
                 let pending = self.checkpoints.pending.as_ref().map_or(base, |it| it.mark);
                 let checkpoints = [base, self.history.base, pending].map(|it| it.record);
                 let ledger = self.files.ledger_mut();
                 ledger.logged_ms = cx.time_ms;
                 let judged = ledger.on_tasks(uses, (&checkpoints, until), head_structure.schema());
-                judged.unwrap_or_else(|why| self.fail(Failure::Files(why), cx));
+                as_exported.and(judged).unwrap_or_else(|why| self.fail(Failure::Files(why), cx));
             }
             AttemptOp::Fetch(key, fetch) => self.want_fetch(key, fetch, cx),
             AttemptOp::Patch(patch) => drop(self.apply_patch(*patch, cx)),
@@ -432,11 +433,15 @@ impl Job {
         job
     }
 
-    /// Releases the workers of an ended job, and drops all that nobody will ask for.
-    pub(super) fn retire(mut self, cx: &mut Applying) -> Self {
+    /// Releases the workers of an ended job, and drops all that nobody will ask for. A script's later
+    /// job keeps its record for a rerun only if it `needs_record`.
+    pub(super) fn retire(mut self, needs_record: bool, cx: &mut Applying) -> Self {
         let (last_status, allocation) = (Some(Box::new(self.status())), self.allocation.retire());
         self.release_all(cx);
         let has_finished = self.outcome() == Some(&Outcome::Finished);
+        if self.first_job().is_some() && !needs_record {
+            self.spec.submission = None;
+        }
         let keeps_record = has_finished && self.is_driver_catching_up();
         let has_script = has_finished && self.drivers.script == Some(ScriptState::Running);
         let is_record_whole =

@@ -33,7 +33,8 @@ impl Job {
 
     /// Whether a submitted script is running, which may have work left when the job has finished.
     pub fn has_epilogue_ahead(&self) -> bool {
-        self.spec.has_epilogue && self.drivers.script == Some(ScriptState::Running)
+        (self.spec.has_epilogue && self.drivers.script == Some(ScriptState::Running))
+            || self.first_job().is_some()
     }
 
     /// Whether its last statement is committed, and yet it has not ended, since it was parked.
@@ -96,6 +97,12 @@ impl Job {
         if self.outcome().is_some() || self.was_parked() {
             for (path, version) in ledger.left_by_drivers() {
                 results.entry(path).or_insert(ResultKind::Rewritten(version));
+            }
+        }
+        for (path, maker) in self.exported_results() {
+            let kind = results.entry(path).or_insert(ResultKind::Exempt);
+            if *kind == ResultKind::Exempt {
+                *kind = ResultKind::Exported(maker);
             }
         }
         results
@@ -163,13 +170,16 @@ impl Job {
 
     pub fn end_script(&mut self, end: ScriptState, cx: &Applying) {
         self.drivers.end_script(end);
+        self.spec.submission = None;
         if self.is_parked() {
             self.end(Outcome::Finished, cx);
         }
     }
 
-    pub fn open(&mut self, key: RetryKey, spec: JobSpec, cx: &mut Applying) {
-        let is_submitted = spec.submission.is_some();
+    /// `is_later` if the driver was submitted for an earlier job of its script.
+    pub fn open(&mut self, key: RetryKey, spec: JobSpec, is_later: bool, cx: &mut Applying) {
+        let is_submitted = spec.submission.is_some() && !is_later;
+        self.spec.submission = spec.submission.filter(|_| is_later);
         if self.drivers.key.is_none() {
             // A submitted job first hears from its driver here. What the submitter set stands.
             let asked = &self.spec;
@@ -193,7 +203,7 @@ impl Job {
                     .as_ref()
                     .and(asked.debug_folder.clone())),
                 name: spec.name,
-                submission: None,
+                submission: asked.submission.clone(),
                 is_rerun: false,
                 number_in_script: spec.number_in_script,
                 name_in_script: spec.name_in_script,
@@ -216,6 +226,7 @@ impl Job {
             self.sequenced_max = self.committed;
         }
         self.files.ledger_mut().on_new_driver(self.history.head.record);
+        self.exports.on_new_driver();
         self.drivers.open(key, self.history.head.statement, is_submitted);
         self.run.set_fetch(None);
     }
@@ -252,6 +263,9 @@ impl Job {
     }
 
     fn append(&mut self, statement: Statement) -> Result<(), Failure> {
+        if matches!(statement, Statement::RestartPoint(_)) && self.history.first_point().is_none() {
+            self.files.end_set_up();
+        }
         let notes =
             if let Statement::Files(notes) = &statement { Some(notes.clone()) } else { None };
         self.history.append(statement).map_err(|error| Failure::Invalid(error.to_string()))?;

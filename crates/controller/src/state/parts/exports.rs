@@ -58,6 +58,9 @@ pub(crate) struct Exports {
     /// The umask of whoever last asked for one export, and for periodic ones.
     #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
     umasks: [Option<Umask>; 2],
+    /// Whether the job is to run nothing beyond the export that was last asked for.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub is_last: bool,
 }
 
 /// An export that needs a fresh checkpoint.
@@ -235,6 +238,7 @@ impl Exports {
                     self.periodic = Some((folder.clone(), every_ms));
                     self.exported_periodically = None;
                 }
+                self.is_last |= how == Exporting::Last;
                 self.add_request(folder, from, made_ms, false);
                 if let Some(request) = self.request.as_mut().filter(|_| how == Exporting::Older) {
                     (request.is_of_refuge, request.from) = (true, None);
@@ -249,6 +253,17 @@ impl Exports {
         if let (None, Some((folder, _))) = (&self.request, self.periodic.clone()) {
             self.add_request(folder, from, made_ms, true);
         }
+    }
+
+    /// Notes that the workers will not run the statements from `from` on, although they had them.
+    pub fn on_recalled(&mut self, from: StatementId) {
+        if let Some(request) = self.request.as_mut().filter(|_| self.is_last) {
+            request.from = request.from.map(|it| it.min(from));
+        }
+    }
+
+    pub fn on_new_driver(&mut self) {
+        self.is_last = false;
     }
 
     pub fn on_checkpoint_failed(&mut self) {
@@ -273,6 +288,7 @@ impl Exports {
         }
         self.exported = written.or(self.exported);
         self.ended += 1;
+        self.is_last &= written.is_some() || answered.as_ref().is_none_or(|it| it.is_periodic);
         answered.is_some_and(|it| !it.is_periodic)
     }
 

@@ -68,6 +68,8 @@ pub struct Board {
     notices: CachePadded<Mutex<Vec<Notice>>>,
     /// The files that tasks have used, by step.
     files: CachePadded<Mutex<BTreeMap<Cursor, Vec<FileUse>>>>,
+    /// How many cores are still in tasks of runs that are over.
+    abandoned: Mutex<usize>,
 }
 
 #[derive(Default)]
@@ -89,6 +91,7 @@ struct Local {
     /// Those of its tasks since the run last [collected](Board::collect) them, and their number.
     histories: KernelHistories,
     tasks_ended: u64,
+    is_in_task: bool,
 }
 
 impl Board {
@@ -100,6 +103,7 @@ impl Board {
             published: CachePadded::default(),
             notices: CachePadded::default(),
             files: CachePadded::default(),
+            abandoned: Mutex::default(),
         }
     }
 
@@ -120,6 +124,7 @@ impl Board {
                 lateness: HaloLateness::default(),
                 histories: KernelHistories::default(),
                 tasks_ended: 0,
+                is_in_task: false,
             });
         }
     }
@@ -137,10 +142,17 @@ impl Board {
             let local = guard.as_mut()?;
             histories.absorb(&mut local.histories);
             let tasks = std::mem::take(&mut local.tasks_ended);
-            guard.take_if(|_| is_over);
+            if guard.take_if(|_| is_over).is_some_and(|local| local.is_in_task) {
+                *lock(&self.abandoned) += 1;
+            }
             Some(tasks)
         });
         tasks.sum()
+    }
+
+    /// Whether a core is still in a task of a run that [is over](Self::collect).
+    pub fn has_abandoned_tasks(&self) -> bool {
+        *lock(&self.abandoned) > 0
     }
 
     /// Frees all that belongs to a run that [is over](Self::collect).

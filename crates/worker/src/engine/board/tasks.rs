@@ -50,6 +50,8 @@ impl Board {
             let mut slot = lock(slot);
             if let State::Ready(kind) = slot.state {
                 assign(core, walker.view, &mut slot, kind);
+                drop(slot);
+                local.is_in_task = true;
                 return true;
             }
             walker.walk(&mut slot, false);
@@ -78,9 +80,11 @@ impl Board {
     pub fn finish(&self, core: &mut Core, elapsed: Duration) -> bool {
         let mut guard = self.local(core.index());
         let Some(local) = guard.as_mut().filter(|it| core.belongs_to(&it.view.context)) else {
+            *lock(&self.abandoned) -= 1;
             return false;
         };
         local.tasks_ended += 1;
+        local.is_in_task = false;
         let partition = match core.release(elapsed) {
             Ok(partition) => partition,
             Err(fault) => {

@@ -96,7 +96,10 @@ impl<'a> Walker<'a> {
             self.view.tape.get(partition.cursor).expect("a step is taken before it is passed");
         match &step.work {
             Work::Launch(launch, _) => {
-                launch.changes().for_each(|field| partition.spoil(field, step.stamp.tick))
+                for field in launch.changes() {
+                    partition.spoil(field, step.stamp.tick);
+                    partition.recycle_halos(field, &self.view.context.schema, self.pool);
+                }
             }
             Work::Upload(field, _) => partition.spoil(*field, step.stamp.tick),
             _ => {}

@@ -87,6 +87,7 @@ impl Run {
         let is_running = |_, slot: &Slot| matches!(slot.state, State::Running(_)).then_some(());
         self.restored.is_none()
             || self.has_yielded
+            || self.headroom.is_sending()
             || self.board.while_still(|has_work| has_work || !self.each_slot(is_running).is_empty())
     }
 

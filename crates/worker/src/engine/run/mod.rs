@@ -7,6 +7,7 @@ mod audiences;
 mod explain;
 mod fetch;
 mod gate;
+mod headroom;
 mod homes;
 mod invariants;
 mod moves;
@@ -34,6 +35,7 @@ use stencil_protocol::{Assignment, Position, RankId};
 use self::fetch::Fetches;
 pub use self::gate::Clock;
 use self::gate::Gate;
+use self::headroom::Headroom;
 use self::homes::Homes;
 use self::moves::Expected;
 use self::outbox::Outbox;
@@ -60,6 +62,7 @@ pub struct Run {
     context: Arc<Context>,
     unroller: Unroller,
     gate: Gate,
+    headroom: Headroom,
     tape: Tape,
     values: Values,
     board: Arc<Board>,
@@ -114,6 +117,7 @@ impl Run {
         Self {
             context,
             unroller: Unroller::new(position, templates),
+            headroom: Headroom::new(clock.clone()),
             gate: Gate::new(clock),
             tape: Tape::default(),
             values: Values::default(),
@@ -298,6 +302,7 @@ impl Run {
                 break;
             }
             self.retire();
+            self.headroom.review();
             let has_grown = self.unroll();
             if self.outbox.is_halted() {
                 break;
@@ -369,6 +374,7 @@ impl Run {
                     let (write, mut data) = (write.clone(), std::mem::take(data));
                     data.iter_mut()
                         .for_each(|(_, pieces)| pieces.sort_unstable_by_key(|&(id, _)| id));
+                    self.headroom.on_save(&data);
                     self.outbox.push(Action::Save { assignment: self.assignment(), write, data });
                     self.report_histories();
                 }

@@ -212,6 +212,7 @@ mod tests {
             umask: None,
             began_ms: 0,
             undoing: Default::default(),
+            exported_results: Default::default(),
         };
         let (loader, clock) = (Arc::new(Registry::default()), Arc::new(Default::default));
         let board = Arc::new(Board::new(1));

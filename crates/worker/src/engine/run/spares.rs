@@ -14,9 +14,9 @@ const SPARE_BYTES: RangeInclusive<usize> = 16 << 10..=32 << 20;
 
 impl Run {
     /// Asks for spares of the fields that the launches on the tape write in every partition, unless the
-    /// run has asked already or has had a checkpoint.
+    /// run has asked already, has had a checkpoint, or has no room to copy them all.
     pub(super) fn prepare_for_checkpoint(&mut self) {
-        if !std::mem::take(&mut self.lacks_spares) {
+        if !std::mem::take(&mut self.lacks_spares) || self.excess_of_halos() > 0 {
             return;
         }
         let (context, mut written) = (&self.context, BTreeMap::new());

@@ -14,7 +14,7 @@ use stencil_template::{Halos, Step, Template};
 use super::Run;
 use super::audiences::Audiences;
 use crate::engine::ghosts::{Route, Zones};
-use crate::engine::tape::{Cursor, Exchange, Fetch, Mark, Stamp, TapeStep, Work};
+use crate::engine::tape::{Audience, Cursor, Exchange, Fetch, Mark, Stamp, TapeStep, Work};
 use crate::engine::values::Cell;
 
 /// Rounds with no launch need no core, so they run under the engine's lock, where not even a
@@ -168,14 +168,18 @@ impl Run {
         let in_flight = &mut self.unroller.in_flight;
         let index = in_flight.iter().rposition(|&(other, _)| other == exchange.halos());
         let (_, sent) = in_flight.remove(index.expect("a template sends before it receives"));
+        self.headroom.on_exchange(exchange.channel.field);
         self.push(Work::Receive(exchange, sent));
     }
 
-    /// Takes the next thing from the queue, unless the gate holds it back.
+    /// Takes the next thing from the queue, unless the gate or a save holds it back.
     fn next_queued(&mut self) -> Option<Queued> {
         let Unroller { queue, branch, .. } = &mut self.unroller;
         queue.pop_front_if(|next| {
             let Queued::Entry(entry) = next else { return true };
+            if self.headroom.is_paused() {
+                return false;
+            }
             let oldest = self.tape.front().map_or(entry.position, |step| step.stamp.tick.position);
             self.gate.admits(entry, oldest, branch, &self.context, &mut self.outbox)
         })
@@ -229,12 +233,21 @@ impl Run {
             }
             Order::Patch(patch) => self.unroll_patch(*patch),
             Order::GhostZones(zones) => self.unroll_ghost_zones(*zones),
-            Order::Checkpoint(write) => {
+            Order::Checkpoint(mut write) => {
+                self.headroom.on_checkpoint(self.excess_of_halos());
+                if self.headroom.is_paused() {
+                    write.deadline_ms = 0;
+                }
                 self.lacks_spares = false;
                 let data = write.fields.iter().map(|&field| (field, Vec::new())).collect();
                 self.push(Work::Checkpoint(Arc::new((*write, data).into())));
             }
         }
+    }
+
+    pub(super) fn excess_of_halos(&self) -> usize {
+        let partitions = self.unroller.audiences.partitions(Audience::Everybody);
+        self.headroom.excess(&self.context.schema, partitions)
     }
 
     fn begin_block(&mut self, instance: Instance) -> Option<()> {

@@ -17,7 +17,7 @@ pub fn marks(input: &[u8]) {
     let folder = tempfile::tempdir().unwrap();
     let path = format!("{}/file", folder.path().display());
     let links = folder.path().join("links");
-    let stores = Stores { job: 1, exported: Some(0), find: |it| Some(it.join(".stencil")), links };
+    let stores = Stores { job: 1, exported: vec![0], find: |it| Some(it.join(".stencil")), links };
     let (own, lasting) = (stores.file_for(&path).unwrap(), stores.lasting_file_for(&path).unwrap());
     stores.save(&Mark::default(), &own).unwrap();
     stores.save_for_resumes(&path, &Mark::default(), None).unwrap();

@@ -81,6 +81,7 @@ impl Job {
         // It is safe to exchange halos again, and to save more fields than need be.
         run.halos = Default::default();
         self.checkpoints.manifest_mut().mark_none_dead();
+        self.exports.on_recalled(mark.statement);
         if self.checkpoints.withdraw_after(position) {
             cx.effects.push(Effect::CheckpointWithdrawn(self.id));
         }

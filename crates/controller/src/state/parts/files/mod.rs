@@ -6,6 +6,7 @@
 //! what plain, serial execution gives. Places are offsets in the job's record.
 
 mod carried;
+mod exported;
 mod path;
 mod paths;
 mod restored;
@@ -17,8 +18,10 @@ use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
 use stencil_model::files::{FileChange, FileUse, Undoing, Version, conflict};
+use stencil_model::results::Maker;
 use stencil_model::{DriverUse, FileNote, KernelId, Schema, StatementId, folder_of};
 use stencil_protocol::client::{FileNews, InputFiles, KernelFiles, Results};
+use stencil_protocol::export::ExportedResult;
 
 use self::carried::Carried;
 use self::path::Deed;
@@ -67,6 +70,13 @@ impl Files {
     pub fn roll_back(&mut self, saved: u64) {
         if !self.ledger().undoing.folders.is_empty() {
             self.ledger_mut().paths.histories_mut().for_each(|it| it.restored.roll_back(saved));
+        }
+    }
+
+    /// Notes that the resumable loop begins. A resume will write the set-up's files again.
+    pub fn end_set_up(&mut self) {
+        if !self.ledger().paths.is_empty() {
+            self.ledger_mut().paths.pin_results();
         }
     }
 
@@ -128,6 +138,11 @@ impl Ledger {
         for used in uses.iter().filter(|it| it.change.is_some()) {
             *changers.entry((used.serial, &used.path)).or_default() += 1;
         }
+        let mut shortest = BTreeMap::new();
+        for (used, (len, _)) in uses.iter().filter_map(|it| Some((it, it.log_lengths()?))) {
+            shortest.entry(&used.path).and_modify(|it| *it = len.min(*it)).or_insert(len);
+        }
+        shortest.into_iter().for_each(|(path, len)| self.paths.entry(path).on_log_found(len));
         for used in uses.iter().filter(is_lasting) {
             let is_alone = changers.get(&(used.serial, &used.path)) < Some(&2);
             self.check_restored(used, name(used), checkpoints, is_alone)?;
@@ -168,8 +183,8 @@ impl Ledger {
         );
         history.restored.on_task(used, checkpoints, how).map_err(|why| match why {
             Unrestored::Repeats => format!(
-                "kernel `{kernel}` reads `{path}`, which holds some lines twice: a rollback could \
-                 not tell its tasks' lines from others. Give each partition a file to which nothing \
+                "kernel `{kernel}` reads `{path}`, which holds some lines twice: a rollback or a \
+                 resume could not tell its tasks' lines from others. Give each partition a file to which nothing \
                  else adds. {START_AGAIN}"
             ),
             Unrestored::Differs(version) => {
@@ -203,8 +218,8 @@ impl Ledger {
             history.carried.on_task(used, does.reads, saved).map_err(|what| {
                 format!(
                     "kernel `{kernel}` reads `{path}`, which tasks had {what} before the export, and \
-                     which has changed since. An export does not hold such a file, so copy it when \
-                     you export, or keep its data in a field. Put it back as it was and resume \
+                     which has changed since. An export holds small files that tasks had written, \
+                     below `stencil/files` in its own folder. Put it back as it was and resume \
                      again, or resume with a script that uses a file of another name. A script that \
                      declares no state repeats its own changes, so undo those too"
                 )
@@ -340,6 +355,19 @@ impl Ledger {
         self.paths.histories_mut().for_each(|history| history.end_driver_at(place));
     }
 
+    /// Whether the job, if it were run anew, would find a file as its own tasks have changed it.
+    pub fn has_updated_files(&self) -> bool {
+        self.paths.histories().any(|history| history.is_updated_by_tasks())
+    }
+
+    /// Whether its tasks have depended on a file that those of `other` have changed.
+    pub fn has_read_results_of(&self, other: &Self) -> bool {
+        let mut read = self.paths.remembered().filter(|it| it.1.carried.first_found().is_some());
+        read.any(|(path, _)| {
+            other.paths.get(path).is_some_and(|it| it.task_uses().changed.is_some())
+        })
+    }
+
     /// Whether the tasks from `place` on can run again with the files as they are now.
     pub fn can_repeat_from(&self, place: u64) -> bool {
         self.paths.histories().all(|history| history.can_repeat_from(place))
@@ -396,6 +424,11 @@ impl Ledger {
         for (path, carried) in lines.iter().filter_map(|line| Carried::parse(line)) {
             self.paths.entry(path).carried = carried;
             self.paths.pin(path);
+        }
+        for result in lines.iter().filter_map(|line| ExportedResult::parse(line)) {
+            if let Maker::Tasks { version: Some(Version::File { len }), .. } = result.maker {
+                self.paths.entry(result.path).carried = Carried::of_exported_log(len);
+            }
         }
     }
 

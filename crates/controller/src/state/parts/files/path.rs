@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::files::{FileChange, FileUse, Version};
+use stencil_model::results::Maker;
 use stencil_model::{DriverUse, PartitionId, Serial};
 use stencil_protocol::client::{ResultKind, TaskUses};
 
@@ -241,11 +242,79 @@ impl PathHistory {
         }
     }
 
+    /// Whether tasks have read what was there before them, and changed it.
+    pub fn is_updated_by_tasks(&self) -> bool {
+        let is_changed = self.place_of(Deed::Write).or(self.place_of(Deed::Add)).is_some();
+        is_changed && self.carried.first_found().is_some()
+    }
+
+    /// Whether a task has written it after an earlier block had.
+    pub fn is_rewritten_by_tasks(&self) -> bool {
+        self.place_of(Deed::Write).is_some_and(|it| self.carried.was_changed_by(it))
+    }
+
     /// How an export at `place` names the file, if tasks have read it.
     pub fn line(&self, path: &str, place: u64) -> Option<String> {
         let is_done = |deed| self.place_of(deed).is_some();
         let is_named = is_done(Deed::Read) || self.carried.is_from_export();
         self.carried.line(path, place, is_done(Deed::Write)).filter(|_| is_named)
+    }
+
+    /// What had made it a result at `place`, given what the job's own export says, and where its
+    /// loop began.
+    pub fn maker_at(
+        &self,
+        (loop_begins, place): (u64, u64),
+        inherited: Option<Maker>,
+    ) -> Option<Maker> {
+        let [_, added, written] = self.by_driver;
+        let in_loop = self.changed_in_loop.filter(|&it| it <= place);
+        if self.is_tree {
+            Some(Maker::Output)
+        } else if self.changed_by_task().is_some_and(|it| it >= written || written > place)
+            && let Some((since, version)) = self.carried.change_before(place)
+        {
+            // The next resume must find the harm that this one's set-up or repeated lines have done.
+            let is_harmed = |it: &Maker| match it {
+                Maker::Tasks { is_of_set_up: true, .. } => since <= loop_begins,
+                Maker::Tasks { version: Some(Version::File { .. }), .. } => {
+                    self.restored.has_repeats
+                }
+                _ => false,
+            };
+            if inherited.is_some_and(|it| is_harmed(&it)) {
+                return inherited;
+            }
+            let exists = version.is_none_or(|it| it.file_len().is_some());
+            let is_unchanged = |it: &Maker| matches!(*it, Maker::Tasks { version: old @ Some(Version::Contents { .. }), .. } if old == version);
+            let version = version.filter(|_| added < since);
+            let is_of_set_up = version.is_some_and(Version::was_read)
+                && (self.carried.was_changed_by(loop_begins)
+                    || loop_begins > 0 && self.carried.may_lack_first_change()
+                    || matches!(inherited, Some(Maker::Tasks { is_of_set_up: true, .. })));
+            let own = Maker::Tasks { since, version, is_of_set_up };
+            inherited.filter(is_unchanged).or(exists.then_some(own))
+        } else if self.last_task.is_none() && in_loop.is_some_and(|it| written < it && it <= added)
+        {
+            Some(Maker::DriversLog)
+        } else {
+            let own = (written > 0).then_some(Maker::Driver);
+            inherited.filter(|_| in_loop.is_none_or(|it| written < it)).or(own)
+        }
+    }
+
+    /// Whether its last change was by a task before `place`, which did not read it first.
+    pub fn was_last_replaced_before(&self, place: u64) -> bool {
+        let [read, _, written] = self.by_tasks.map(|it| it.map(|it| it.serial));
+        let is_last = |it| it < place && it >= self.by_driver[Deed::Write as usize];
+        read != written && self.changed_by_task().is_some_and(is_last)
+    }
+
+    /// Notes the length at which the tasks of a launch have found a log, before they added to it.
+    pub fn on_log_found(&mut self, len: u64) {
+        let is_longer = self.carried.exported_log_len().is_some_and(|it| it < len);
+        // The resumed script may have added a banner.
+        self.restored.has_repeats |= is_longer && self.task_uses().changed_by_driver == 0;
     }
 
     pub fn last_used(&self) -> u64 {
@@ -268,6 +337,7 @@ impl PathHistory {
             version,
             left: self.left,
             has_repeats: self.restored.has_repeats,
+            updated_from: self.carried.first_found().filter(|_| changed.is_some() && written == 0),
         }
     }
 

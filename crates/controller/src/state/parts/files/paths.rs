@@ -51,6 +51,14 @@ impl Paths {
         self.remembered.iter()
     }
 
+    pub fn get(&self, path: &str) -> Option<&PathHistory> {
+        self.remembered.get(path)
+    }
+
+    pub fn folders_of_forgotten_results(&self) -> impl Iterator<Item = &str> {
+        self.summaries.iter().filter(|it| it.1.task_uses().changed.is_some()).map(|it| &**it.0)
+    }
+
     pub fn histories_mut(&mut self) -> impl Iterator<Item = &mut PathHistory> {
         self.remembered.values_mut().chain(self.summaries.values_mut())
     }
@@ -69,6 +77,14 @@ impl Paths {
     pub fn pin(&mut self, path: &str) {
         if self.pinned < PINNED_MAX && !std::mem::replace(&mut self.entry(path).is_pinned, true) {
             self.pinned += 1;
+        }
+    }
+
+    /// Pins what tasks have changed so far, but leaves most of the room to the driver's paths.
+    pub fn pin_results(&mut self) {
+        let changed = self.remembered.iter().filter(|it| it.1.task_uses().is_written);
+        for path in Vec::from_iter(changed.take(PINNED_MAX / 4).map(|it| it.0.clone())) {
+            self.pin(&path);
         }
     }
 

@@ -55,7 +55,9 @@ impl Restored {
         let is_in_doubt =
             is_repeated || self.has_differed || !prior.has_found_notes || prior.may_be_ahead;
         let in_view = |version| prior.view.filter(|_| is_alone).zip(version);
-        if let Some((view, found)) = in_view(prior.version) {
+        // What a folder holds changes with the paths inside it, and each of those is checked itself.
+        let unlisted = |it| if matches!(it, Version::Names { .. }) { Version::Folder } else { it };
+        if let Some((view, found)) = in_view(prior.version.map(unlisted)) {
             let left = self.versions.last().and_then(|it| it.1).filter(|it| it.0 == view);
             match left.map(|it| it.1) {
                 Some(left) if left.agrees_with(found) => {}

@@ -169,6 +169,22 @@ fn many_partitions_can_write_new_files_for_ever_and_none_is_left_unprotected() {
 }
 
 #[test]
+fn a_file_of_the_set_up_is_not_forgotten() {
+    let (mut files, folder) = (Files::default(), "a".repeat(1000));
+    files.ledger_mut().task(written(0, 0, "/grid")).unwrap();
+    files.end_set_up();
+    for step in 1..=(REMEMBERED_BYTES / 1000) as u64 {
+        files.ledger_mut().on_barrier(step);
+        files
+            .ledger_mut()
+            .tasks(vec![written(step, 0, &format!("/{step}{folder}"))], step)
+            .unwrap();
+    }
+    let paths = &files.ledger().paths;
+    assert!(paths.get("/grid").is_some() && paths.get(&format!("/1{folder}")).is_none());
+}
+
+#[test]
 fn a_job_that_cannot_save_fails_rather_than_forget_an_input() {
     let (mut ledger, folder) = (Ledger::default(), "a".repeat(1000));
     let mut reads =

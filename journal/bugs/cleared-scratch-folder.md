@@ -1,0 +1,20 @@
+# A resume is denied clearing its kernels' scratch folder
+
+**Found by** an independent tester (a model), on the fix for [wiped results](resumed-set-up-wipes-results.md), which caused it. It is open.
+
+**How it shows.** A script begins with `shutil.rmtree("tmp")` and `os.mkdir("tmp")`, and each task writes and reads `tmp/s.npy`. Its resume exits with 3.
+
+**Cause.** An export names every file of its tasks as a result, and a resumed set-up may remove none. Letting it would lose a file that holds the latest or best result, if no later step writes that. Nothing tells such a file from scratch.
+
+**What failed.** An unbroken run cleared the folder before those files were written, so commits 409ad9ea and 493b092c skipped the removal of files that several launches had written, and let it seem to succeed.
+That served the script above. A second tester (a model) then showed that the pretence leaks, and it was undone:
+
+| The set-up goes on to | Outcome |
+|---|---|
+| Copy a template if the folder is missing | The folder was still there, but its other files were gone: 80 for 112, with exit code 0 |
+| Launch a kernel that loads the file if it exists | It found a later step's: 4 for 0, with exit code 0 |
+| List the folder or import from it, after ignoring errors | Refused, although the denial had let it run |
+
+To be right, the driver, its programs and the set-up's tasks would all need a view without those files. A refusal is the lesser harm.
+
+**Test.** `test_a_set_up_clears_its_kernels_scratch`, in `python/tests/test_resumed_results.py`, is expected to fail.
