@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use rustix::time::{ClockId, clock_gettime};
-use stencil_checkpoint::{StoreServer, read_packs, write_shard};
+use stencil_checkpoint::{StoreServer, plain_write, read_packs, write_shard};
 use stencil_model::{Buffer, FieldId, PartitionId};
 use stencil_net::Access;
 use stencil_protocol::node::StoreOrder;
-use stencil_protocol::worker::{PackRead, Shard, ShardWrite};
+use stencil_protocol::worker::{PackRead, ShardWrite};
 use stencil_protocol::{CheckpointId, JobId, PackId, ShardId};
 
 #[tokio::main(flavor = "current_thread")]
@@ -35,10 +35,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let (job, shard, field) = (JobId(1), ShardId(0), FieldId(0));
     let mut saved = None;
     for checkpoint in (0..number(5, 3)?.into()).map(CheckpointId) {
-        let (fields, holders) = (vec![field], holders.clone());
-        let shards =
-            vec![Shard { id: shard, partitions: PartitionId(0)..=PartitionId(u32::MAX), holders }];
-        let write = ShardWrite { checkpoint, shards, fields, deadline_ms: number(4, 0)? };
+        let write = plain_write(checkpoint, shard, vec![field], &holders);
+        let write = ShardWrite { deadline_ms: number(4, 0)?, ..write };
         measure(
             "save",
             gib,

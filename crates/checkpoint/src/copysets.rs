@@ -1,47 +1,50 @@
 //! Which machines hold the copies of each machine's data.
 
+use std::collections::BTreeSet;
 use std::iter::repeat;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
+use stencil_model::FieldId;
+use stencil_protocol::worker::StoreSet;
 use stencil_protocol::{CorrelatedLoss, FailureDomain, MachineName};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::COPIES;
-
-/// The usual ring is given up only if another relieves its fullest disk by this factor.
-const BALANCE_GAIN_MIN: f64 = 1.1;
+use crate::{COPIES, Cuts};
 
 /// Where a set's machines stand on the ring, counted from the machine whose data it holds.
 type Offsets = [isize; COPIES];
 const NEXT_TWO: &[Offsets] = &[[0, 1, 2]];
-/// One shape, with the owner in each of its three places. Since {0, 1, 3} has no difference twice,
-/// that reaches six other machines, on a ring of at least seven.
-const SIX_LINKS: &[Offsets] = &[[0, 1, 3], [0, -1, 2], [0, -3, -2]];
-const SIX_LINKS_MACHINES_MIN: usize = 7;
-/// The same for smaller rings.
-const FOUR_LINKS: &[Offsets] = &[[0, 1, 2], [0, -2, -1]];
+/// Sets that together reach all of a machine's peers, and that are mended if a loss would take them.
+const MAIN_SETS: &[Offsets] = &[[0, 1, 3], [0, -1, 2], [0, -3, -2]];
+/// The same for rings of fewer than seven.
+const SMALL_RING_SETS: &[Offsets] = &[[0, 1, 2], [0, -2, -1]];
+/// A machine's peers stand at most this far from it, and so do the neighbours in a set from each other.
+/// So sets have nine shapes.
+const REACH: isize = 3;
 
 /// A machine and the address of its store.
 pub type Holder = (MachineName, SocketAddr);
 
-/// Machines on a ring, each of which keeps its data on itself and on the next two.
+/// Machines on a ring, and the sets of three that may hold each one's data.
 ///
-/// So `n` machines form only `n` sets of three, which few triple failures hit; each holds the data
-/// of exactly three; and one that comes or goes changes the sets of only two others. If their
-/// states differ much in size, [`Copysets::balance`] reorders the ring, and if they must be sent
-/// quickly, [`Copysets::stripe`] divides each among several sets. Where machines have zones, are
-/// durable or are left off the ring, [`Inventory::spread`](crate::Inventory::spread) then changes some sets.
+/// A small state goes to its own machine and the next two. So `n` machines form only `n` sets of three,
+/// which few triple failures hit. A state that is [cut into pieces](Copysets::cut) has a choice among seven
+/// machines, and there are `9n` sets. Where machines have zones, are durable or are left off the
+/// ring, [`Inventory::spread`](crate::Inventory::spread) then changes some sets.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Copysets {
     /// Once the sets are listed, the machines that hold nothing but have sets of their own come last.
     ring: Vec<Holder>,
     /// The indices of `ring`, in the order of their machines' [`place`].
     by_place: Vec<u32>,
+    /// Set only in logs of formats up to 5, whose large states were cut into two or three shards.
     is_striped: bool,
     /// The sets of each machine on the ring, as indices of the ring, if holders have been replaced.
     #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
     listed: Vec<Vec<Vec<u32>>>,
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    cuts: Cuts,
 }
 
 impl Copysets {
@@ -56,7 +59,8 @@ impl Copysets {
         ring.sort_by(|a, b| place(&a.0).cmp(&place(&b.0)));
         ring.dedup_by(|a, b| a.0 == b.0);
         let by_place = (0..ring.len() as u32).collect();
-        (!ring.is_empty()).then_some(Self { ring, by_place, is_striped: false, listed: Vec::new() })
+        let (listed, cuts) = Default::default();
+        (!ring.is_empty()).then_some(Self { ring, by_place, is_striped: false, listed, cuts })
     }
 
     /// Whether each set has three machines.
@@ -69,34 +73,23 @@ impl Copysets {
         self.ring.len() == 1
     }
 
-    /// Reorders the ring so that any three neighbours hold about as much state as any other three.
-    /// A save lasts as long as the busiest machine needs, and neighbours fill each other's disks.
-    pub fn balance(&mut self, state_bytes: impl Fn(&MachineName) -> u64) {
-        let mut by_size: Vec<_> = self.ring.iter().collect();
-        by_size.sort_by_cached_key(|holder| std::cmp::Reverse(state_bytes(&holder.0)));
-        // Each large state is followed by a middling one and a small one. The large ones fall from
-        // first to last, and the others rise.
-        let (large, rest) = by_size.split_at(by_size.len().div_ceil(COPIES));
-        let (middling, small) = rest.split_at(rest.len() / 2);
-        let (mut middling, mut small) = (middling.iter().rev(), small.iter().rev());
-        let triples = large.iter().flat_map(|first| [Some(first), middling.next(), small.next()]);
-        let ring: Vec<_> = triples.flatten().map(|&holder| holder.clone()).collect();
-        let fullest = |ring: &[Holder]| {
-            let bytes = |index: usize| state_bytes(&ring[index % ring.len()].0) as f64;
-            (0..ring.len())
-                .map(|first| (first..first + COPIES).map(bytes).sum())
-                .fold(0.0, f64::max)
-        };
-        if fullest(&ring) * BALANCE_GAIN_MIN < fullest(&self.ring) {
-            self.by_place.sort_by_key(|&index| place(&ring[index as usize].0));
-            self.ring = ring;
-        }
+    /// Has each worker cut its state like this.
+    pub fn cut(&mut self, cuts: Cuts) {
+        self.cuts = cuts;
     }
 
-    /// Divides each machine's data among all the sets that it belongs to, which are still `n` in
-    /// all. One link is often much slower than a machine, and two would have to carry everything.
-    pub fn stripe(&mut self) {
-        self.is_striped = self.are_full();
+    /// About how many pieces each worker makes.
+    pub(crate) fn pieces(&self) -> u32 {
+        self.cuts.pieces()
+    }
+
+    /// Into how many shards a worker cuts this field, if it has so many partitions.
+    pub(crate) fn shards(&self, field: FieldId) -> usize {
+        match self.listed.first() {
+            _ if !self.is_striped => self.cuts.shards(field),
+            Some(stripes) => stripes.len(),
+            None => self.main_sets().len(),
+        }
     }
 
     /// Lists the sets, with two kinds of change. In both, the machine whose disk would be
@@ -104,6 +97,7 @@ impl Copysets {
     ///
     /// Each of the `outsiders`, which have data but must hold none, gets sets of its own. And holders are
     /// replaced in each set that one correlated loss would take whole, if that loss would spare any machine.
+    /// That is done for the main sets, and the others are dropped instead.
     pub(crate) fn spread<'a>(
         &mut self,
         outsiders: Vec<Holder>,
@@ -112,13 +106,20 @@ impl Copysets {
         domain_of: impl Fn(&MachineName) -> &'a FailureDomain,
     ) {
         let domains = Vec::from_iter(self.ring.iter().map(|(name, _)| domain_of(name)));
-        let mut sets = Vec::from_iter((0..domains.len()).map(|owner| self.sets_at(owner)));
-        let stripes = sets[0].len();
-        // Loads are in bytes times stripes. An empty state still counts for something.
+        let mut sets =
+            Vec::from_iter((0..domains.len()).map(|it| self.sets_of_shapes(it, self.main_sets())));
+        let mains = self.main_sets().len();
+        // Loads are in bytes times main sets. An empty state still counts for something.
         let mut loads =
-            Vec::from_iter(self.ring.iter().map(|(name, _)| held_bytes(name) * stripes as u128));
+            Vec::from_iter(self.ring.iter().map(|(name, _)| held_bytes(name) * mains as u128));
+        let is_spread = |set: &Vec<u32>| {
+            let mut losses = CorrelatedLoss::taking_all(set.iter().map(|&it| domains[it as usize]));
+            losses.all(|loss| domains.iter().all(|it| loss.takes(it)))
+        };
+        let others = |owner| self.sets_at(owner).into_iter().skip(mains).filter(is_spread);
+        let others = Vec::from_iter((0..domains.len()).map(|it| Vec::from_iter(others(it))));
         self.ring.extend(outsiders);
-        sets.resize(self.ring.len(), vec![Vec::new(); stripes]);
+        sets.resize(self.ring.len(), vec![Vec::new(); mains]);
         let weights = self.ring.iter().map(|(name, _)| u128::from(state_bytes(name)) + 1);
         for (own, weight) in sets.iter().zip(weights.clone()) {
             own.iter().flatten().for_each(|&index| loads[index as usize] += weight);
@@ -143,6 +144,7 @@ impl Copysets {
                 loads[substitute] += weight;
             }
         }
+        sets.iter_mut().zip(others).for_each(|(own, others)| own.extend(others));
         self.listed = sets;
         self.by_place = (0..self.ring.len() as u32).collect();
         self.by_place.sort_by_cached_key(|&index| place(&self.ring[index as usize].0));
@@ -153,23 +155,55 @@ impl Copysets {
         self.ring[self.position(machine)].0 == *machine
     }
 
-    /// The sets that hold `owner`'s data. Each begins with `owner` itself, if it is on the ring.
+    /// The sets that may hold `owner`'s data. The first begins with `owner` itself, if it is on the ring.
     pub fn of(&self, owner: &MachineName) -> Vec<Vec<&Holder>> {
         let holders = |set: Vec<u32>| set.into_iter().map(|it| &self.ring[it as usize]).collect();
         self.sets_at(self.position(owner)).into_iter().map(holders).collect()
     }
 
+    /// The machines of those sets, and each distinct set as a choice among them.
+    pub(crate) fn choices(&self, owner: &MachineName) -> (Vec<&Holder>, Vec<StoreSet>) {
+        let mut indices = Vec::new();
+        let mut bit = |index| {
+            let known = indices.iter().position(|&it| it == index);
+            indices.extend(known.is_none().then_some(index));
+            1 << known.unwrap_or(indices.len() - 1)
+        };
+        let sets = self.sets_at(self.position(owner)).into_iter();
+        let sets =
+            BTreeSet::from_iter(sets.map(|set| set.into_iter().map(&mut bit).sum::<StoreSet>()));
+        (indices.into_iter().map(|it| &self.ring[it as usize]).collect(), Vec::from_iter(sets))
+    }
+
     /// The sets of the machine at this index of the ring, as indices too.
     fn sets_at(&self, owner: usize) -> Vec<Vec<u32>> {
+        if let Some(sets) = self.listed.get(owner) {
+            return sets.clone();
+        }
+        let mut shapes = self.main_sets().to_vec();
+        for first in (-REACH..REACH).filter(|_| self.main_sets() != NEXT_TWO) {
+            for second in first + 1..=first + REACH {
+                let thirds = second + 1..=REACH.min(second + REACH);
+                shapes.extend(thirds.map(|third| [first, second, third]));
+            }
+        }
+        self.sets_of_shapes(owner, &shapes)
+    }
+
+    fn main_sets(&self) -> &'static [Offsets] {
+        match self.ring.len() {
+            count if count < COPIES || (self.pieces() == 1 && !self.is_striped) => NEXT_TWO,
+            ..7 => SMALL_RING_SETS,
+            _ => MAIN_SETS,
+        }
+    }
+
+    /// The sets of these shapes. On a small ring some would have a machine twice, and are left out.
+    fn sets_of_shapes(&self, owner: usize, shapes: &[Offsets]) -> Vec<Vec<u32>> {
         let count = self.ring.len();
-        let shapes = match count {
-            _ if let Some(sets) = self.listed.get(owner) => return sets.clone(),
-            _ if !self.is_striped => NEXT_TWO,
-            SIX_LINKS_MACHINES_MIN.. => SIX_LINKS,
-            _ => FOUR_LINKS,
-        };
         let index = |offset: &isize| (owner as isize + offset).rem_euclid(count as isize) as u32;
-        shapes.iter().map(|shape| shape.iter().take(count).map(index).collect()).collect()
+        let sets = shapes.iter().map(|shape| Vec::from_iter(shape.iter().take(count).map(index)));
+        sets.filter(|set| (1..set.len()).all(|nth| !set[..nth].contains(&set[nth]))).collect()
     }
 
     /// Every machine, starting from `owner`'s place.

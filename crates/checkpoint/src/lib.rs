@@ -4,12 +4,14 @@
 //!   [`Inventory`] of copies and each job's [`Schedule`] live in the leader alone.
 //! - For the node: the [`StoreServer`]. It serves a [`Store`], which holds the rules and runs on
 //!   any [`Disk`] without threads or sockets.
-//! - For the worker: [`write_shard`] and [`read_packs`], which stream the [`pack`] format.
+//! - For the worker: [`write_shard`] and [`read_packs`], which stream the [`pack`] format. A [`Router`]
+//!   chooses where each [`Piece`] goes, without I/O.
 //! - For all three: exports, in [`export`].
 //!
 //! `docs/checkpoints.md` describes the whole, and what is on disk.
 
 mod copysets;
+mod cuts;
 mod disk;
 pub mod export;
 #[cfg(any(test, fuzzing))]
@@ -25,13 +27,19 @@ mod testing;
 mod transfer;
 
 pub use copysets::Copysets;
+pub use cuts::Cuts;
 pub use disk::{Disk, Folder, ReadBack};
 pub use inventory::{ConfirmationStatus, Inventory, Owner, ReplicaConfirmation, Reread, Safety};
 pub use manifest::Manifest;
 pub use schedule::{Demand, Load, Policy, Schedule, binding_cap_ms, span};
-pub use store::{PackReader, PackWriter, Scrubber, Store, StoreError, mark_folder};
-pub use testing::MemoryDisk;
-pub use transfer::{StoreServer, WriteError, lift_throttles, part_of, read_packs, write_shard};
+pub use store::{
+    Admission, Offer, PackReader, PackWriter, Scrubber, Store, StoreError, mark_folder,
+};
+pub use testing::{MemoryDisk, plain_write};
+pub use transfer::{
+    Claim, Outcome, Piece, Router, StoreServer, Transfer, WriteError, lift_throttles, read_packs,
+    write_shard,
+};
 
 /// How many distinct machines hold each pack of a saved checkpoint.
 pub const COPIES: usize = 3;

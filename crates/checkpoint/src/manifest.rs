@@ -9,7 +9,6 @@ use stencil_protocol::worker::{Shard, ShardWrite};
 use stencil_protocol::{CheckpointId, CorrelatedLoss, JobId, MachineName, PackId, ShardId};
 
 use crate::Copysets;
-use crate::copysets::Holder;
 
 /// For each field that was ever written, the checkpoint whose packs hold it.
 type Sources = BTreeMap<FieldId, CheckpointId>;
@@ -62,6 +61,9 @@ pub struct Manifest {
     /// In a refuge, the number of pages that its record has.
     #[serde(default, deserialize_with = "stencil_formats::since::<5, _, _>")]
     pages_end: Option<u64>,
+    /// Whether workers cut the latest checkpoint into several pieces.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    is_in_pieces: bool,
 }
 
 /// The place of a checkpoint's or a page's id in the one sequence from which both are taken.
@@ -69,18 +71,47 @@ pub(crate) fn without_page_bit(id: CheckpointId) -> CheckpointId {
     CheckpointId(id.0 & !PAGES)
 }
 
-/// How one checkpoint divided the partitions into shards.
+/// How one checkpoint divided the partitions of its fields into shards.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Sharding {
     /// In ascending order.
     shards: Vec<(PartitionId, ShardId)>,
-    /// For each shard, its copyset.
+    /// For each shard, the machines that it was meant for, or that it had a choice of.
     holders: Vec<Vec<MachineName>>,
     /// For each pack that was copied to other machines, its copyset and then those.
     repaired: BTreeMap<(ShardId, FieldId), Vec<MachineName>>,
+    /// The fields that were divided in other ways than this.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    others: Vec<(Vec<FieldId>, Sharding)>,
 }
 
 impl Sharding {
+    /// Cuts a rank's partitions into at most `count` more shards.
+    fn add(
+        &mut self,
+        partitions: &[PartitionId],
+        count: usize,
+        holders: &[MachineName],
+        fields: &[FieldId],
+    ) -> Vec<Shard> {
+        let add = |part: &[PartitionId]| {
+            let id = ShardId(self.holders.len() as u32);
+            self.holders.push(holders.to_vec());
+            self.shards.extend(part.iter().map(|&partition| (partition, id)));
+            let (partitions, fields) = (part[0]..=part[part.len() - 1], fields.to_vec());
+            Shard { id, partitions, holders: Vec::new(), fields }
+        };
+        partitions.chunks(partitions.len().div_ceil(count)).map(add).collect()
+    }
+
+    fn place_of(&self, field: FieldId) -> Option<usize> {
+        self.others.iter().position(|(fields, _)| fields.binary_search(&field).is_ok())
+    }
+
+    fn of(&self, field: FieldId) -> &Self {
+        self.place_of(field).map_or(self, |place| &self.others[place].1)
+    }
+
     pub fn shard_count(&self) -> usize {
         self.holders.len()
     }
@@ -129,7 +160,11 @@ impl Manifest {
     /// Whether the pending checkpoint is being written to this machine.
     pub fn is_writing_to(&self, machine: &MachineName) -> bool {
         self.pending()
-            .is_some_and(|id| self.cut(id).holders.iter().flatten().any(|it| it == machine))
+            .is_some_and(|id| self.cuts[&id].holders.iter().flatten().any(|it| it == machine))
+    }
+
+    pub(crate) fn is_in_pieces(&self) -> bool {
+        self.is_in_pieces
     }
 
     /// Whether the job has had enough machines for every copy, however few are up now.
@@ -181,33 +216,42 @@ impl Manifest {
         let checkpoint = self.next;
         (self.next, self.begun) = (checkpoint.next(), Some(checkpoint));
         self.had_full_copysets |= copysets.are_full();
+        self.is_in_pieces = copysets.pieces() > 1;
         let has_contents = |id: &&FieldId| self.marked.contains(id) || self.stores(**id);
         self.left_out = self.dead.iter().filter(has_contents).copied().collect();
         let fields = &std::mem::replace(&mut self.marked, self.left_out.clone()) - &self.left_out;
-        let mut cut = Sharding::default();
+        let mut by_count = BTreeMap::<usize, Vec<FieldId>>::new();
+        fields.iter().for_each(|&it| by_count.entry(copysets.shards(it)).or_default().push(it));
+        let mut cuts = vec![Sharding::default(); by_count.len()];
         let mut write = |machine, mut partitions: Vec<PartitionId>| {
             if partitions.is_empty() || fields.is_empty() {
                 return None;
             }
             partitions.sort_unstable();
-            let sets = copysets.of(machine);
-            let stripes = partitions.chunks(partitions.len().div_ceil(sets.len())).zip(sets);
-            let add_shard = |(partitions, set): (&[PartitionId], Vec<&Holder>)| {
-                let id = ShardId(cut.holders.len() as u32);
-                let (machines, holders) = set.into_iter().cloned().unzip();
-                cut.holders.push(machines);
-                cut.shards.extend(partitions.iter().map(|&partition| (partition, id)));
-                Shard { id, partitions: partitions[0]..=partitions[partitions.len() - 1], holders }
-            };
-            let (shards, fields) =
-                (stripes.map(add_shard).collect(), fields.iter().copied().collect());
-            Some(ShardWrite { checkpoint, shards, fields, deadline_ms })
+            let (holders, sets) = copysets.choices(machine);
+            let (machines, stores): (Vec<_>, _) = holders.into_iter().cloned().unzip();
+            let ways = cuts.iter_mut().zip(&by_count);
+            let shards = ways
+                .flat_map(|(cut, (&count, fields))| cut.add(&partitions, count, &machines, fields));
+            Some(ShardWrite {
+                checkpoint,
+                shards: shards.collect(),
+                fields: fields.iter().copied().collect(),
+                deadline_ms,
+                stores,
+                is_first_store_own: machines[0] == *machine,
+                sets,
+                pieces: copysets.pieces(),
+            })
         };
         let writes = ranks
             .into_iter()
             .map(|(machine, all)| write(machine, all.into_iter().collect()))
             .collect();
-        cut.shards.sort_unstable();
+        cuts.iter_mut().for_each(|cut| cut.shards.sort_unstable());
+        let mut ways = by_count.into_values().zip(cuts);
+        let first = ways.next().unwrap_or_default().1;
+        let cut = Sharding { others: ways.collect(), ..first };
         self.cuts.insert(checkpoint, cut);
         self.pending = Some((checkpoint, fields));
         (checkpoint, writes)
@@ -328,6 +372,10 @@ impl Manifest {
     pub fn add_holders(&mut self, copies: &[(PackId, MachineName)]) {
         for (pack, machine) in copies.iter().filter(|(pack, _)| pack.job == self.job) {
             let Some(cut) = self.cuts.get_mut(&pack.checkpoint) else { continue };
+            let cut = match cut.place_of(pack.field) {
+                Some(place) => &mut cut.others[place].1,
+                None => cut,
+            };
             let Some(copyset) = cut.holders.get(pack.shard.index()) else { continue };
             let holders =
                 cut.repaired.entry((pack.shard, pack.field)).or_insert_with(|| copyset.clone());
@@ -396,7 +444,7 @@ impl Manifest {
     pub(crate) fn saved_pieces(&self) -> BTreeMap<PackId, Vec<PartitionId>> {
         let mut pieces = BTreeMap::<_, Vec<_>>::new();
         for (&field, &checkpoint) in &self.sources {
-            for &(partition, shard) in &self.cut(checkpoint).shards {
+            for &(partition, shard) in &self.cut(checkpoint, field).shards {
                 let pack = PackId { job: self.job, checkpoint, shard, field };
                 pieces.entry(pack).or_default().push(partition);
             }
@@ -418,14 +466,14 @@ impl Manifest {
     }
 
     /// Panics unless the checkpoint is in use.
-    pub(crate) fn cut(&self, checkpoint: CheckpointId) -> &Sharding {
-        &self.cuts[&checkpoint]
+    pub(crate) fn cut(&self, checkpoint: CheckpointId, field: FieldId) -> &Sharding {
+        self.cuts[&checkpoint].of(field)
     }
 
     /// Panics unless the checkpoint is in use.
     fn packs(&self, field: FieldId, checkpoint: CheckpointId) -> impl Iterator<Item = PackId> {
         let job = self.job;
-        let shards = (0..self.cut(checkpoint).shard_count() as u32).map(ShardId);
+        let shards = (0..self.cut(checkpoint, field).shard_count() as u32).map(ShardId);
         shards.map(move |shard| PackId { job, checkpoint, shard, field })
     }
 
@@ -444,6 +492,7 @@ impl Manifest {
     pub(crate) fn holders(&self, pack: PackId) -> &[MachineName] {
         let cut =
             self.cuts.get(&pack.checkpoint).filter(|_| self.uses(pack.field, pack.checkpoint));
+        let cut = cut.map(|it| it.of(pack.field));
         let repaired = cut.and_then(|cut| cut.repaired.get(&(pack.shard, pack.field)));
         repaired.or_else(|| cut?.holders.get(pack.shard.index())).map_or(&[], Vec::as_slice)
     }

@@ -8,7 +8,8 @@ use stencil_protocol::client::{JobSpec, Request};
 use crate::faults::Storm;
 use crate::{
     BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GHOST_ZONE_SEEDS, GRAY_SEEDS,
-    LAYOUT_SEEDS, LONE_LOSS_SEEDS, MS, Report, SECOND, Setup, World, ZONE_SEEDS,
+    LAYOUT_SEEDS, LONE_LOSS_SEEDS, MS, PIECE_SEEDS, Rates, Report, SECOND, Setup, World,
+    ZONE_SEEDS,
 };
 
 /// One seed in this many has no faults, and only operators who shuffle the placement.
@@ -42,7 +43,16 @@ fn run_jobs(mut setup: Setup, calls: Option<&[Call]>) -> Report {
     if setup.seed % LARGE_EVERY == 1 {
         (setup.machines, setup.workers_max) = (12, 6);
     }
+    let is_in_pieces = PIECE_SEEDS.contains(&setup.seed);
+    if is_in_pieces {
+        setup.machines += (setup.seed % 3 * 2) as u32;
+        setup.reported_state_bytes = Some(8 << (20 + setup.seed % 4));
+    }
     let mut world = World::new(setup);
+    for host in world.machine_hosts().into_iter().filter(|_| is_in_pieces) {
+        let [link, disk] = [(); 2].map(|()| world.dice.scale(10..=10 * MS));
+        world.set_rates(host, Rates { link, disk });
+    }
     world.trace(crate::Pid(0), format_args!("{:?}", world.setup));
     if world.setup.seed % RECALLS_EVERY == 3 {
         world.lease_clock_rate = 200;

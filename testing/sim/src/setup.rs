@@ -29,6 +29,10 @@ pub const START_AGAIN_SEEDS: u64 = 100 * LONE_LOSS_SEEDS;
 /// In each stretch of [`LONE_LOSS_SEEDS`], these offsets run programs on automatic tiles, with ghost zones.
 pub const GHOST_ZONE_SEEDS: std::ops::Range<u64> = 800_000..DEAD_FIELD_SEEDS;
 
+/// These seeds save in pieces, as if their states were large, on links and disks of uneven speeds.
+/// The first half also have zones.
+pub const PIECE_SEEDS: std::ops::Range<u64> = 50_500_000..51_500_000;
+
 /// What stays the same throughout a run.
 #[derive(Clone, Debug)]
 pub struct Setup {

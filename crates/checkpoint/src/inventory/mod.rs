@@ -68,6 +68,8 @@ pub struct Inventory {
     kept: BTreeSet<GroupId>,
     /// The jobs whose saved checkpoint is out of reach, so that a refuge may be all that they have.
     stranded: BTreeSet<JobId>,
+    /// Until when more copies of each checkpoint are expected from its workers, going by the latest.
+    arrivals: BTreeMap<(JobId, CheckpointId), u64>,
     sessions: u64,
     /// The latest.
     confirmation: ConfirmationId,
@@ -194,6 +196,8 @@ impl Inventory {
                     if was_repair { 0 } else { self.grace_ms + bytes / ASSUMED_BYTES_PER_MS };
                 self.copies.add(pack, bytes, name, now_ms + grace_ms);
                 self.spread.suspect([pack], now_ms);
+                let until_ms = self.arrivals.entry((pack.job, pack.checkpoint)).or_default();
+                *until_ms = (now_ms + grace_ms).max(*until_ms);
             }
             FromNode::Lost(pack) => {
                 machine.packs.remove(&pack);
@@ -321,7 +325,7 @@ impl Inventory {
         let sources = manifest.pending_sources().filter(|_| self.machines.len() >= COPIES)?;
         for (&field, &checkpoint) in &sources {
             let full = self.copies.full_count((manifest.job(), checkpoint, field));
-            if full < manifest.cut(checkpoint).shard_count() {
+            if full < manifest.cut(checkpoint, field).shard_count() {
                 return None;
             }
         }

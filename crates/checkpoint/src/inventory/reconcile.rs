@@ -48,6 +48,7 @@ impl Inventory {
         owner: impl Fn(JobId) -> Owner<'a>,
     ) -> Vec<(MachineName, ToNode)> {
         (self.now_ms, self.has_waiting_repairs) = (now_ms, false);
+        self.arrivals.retain(|_, until_ms| now_ms < *until_ms);
         let kept = self.kept.clone();
         let mut orders =
             self.collect_garbage(|group @ (job, checkpoint, field)| match owner(job) {
@@ -213,7 +214,8 @@ impl Inventory {
         let short = self.copies.short().filter(|(pack, _)| !self.repairs.contains_key(pack));
         let due = short.filter_map(|(pack, at_ms)| {
             in_use(pack).filter(|&(_, manifest)| {
-                at_ms <= self.now_ms || self.has_lost_recipient(pack, manifest)
+                (at_ms <= self.now_ms && !self.is_being_routed(pack, manifest))
+                    || self.has_lost_recipient(pack, manifest)
             })
         });
         let leaving = evacuated.iter().copied().chain(exposed).filter_map(in_use);
@@ -261,8 +263,18 @@ impl Inventory {
                 && self.last_failure(name, self.now_ms).is_none()
                 && !self.departures.contains_key(name)
         };
+        let planned = manifest.holders(pack);
         manifest.pending() == Some(pack.checkpoint)
-            && manifest.holders(pack).iter().any(is_expected)
+            && planned.iter().any(is_expected)
+            && (planned.len() <= COPIES || self.is_being_routed(pack, manifest))
+    }
+
+    /// Whether a pack is of a save in pieces that is still going on. Its copies may then come far apart, and
+    /// its worker finds other stores by itself.
+    fn is_being_routed(&self, pack: PackId, manifest: &Manifest) -> bool {
+        manifest.pending() == Some(pack.checkpoint)
+            && manifest.is_in_pieces()
+            && self.arrivals.contains_key(&(pack.job, pack.checkpoint))
     }
 
     fn lacks_on(&self, name: &MachineName, pack: PackId) -> bool {
@@ -287,7 +299,8 @@ impl Inventory {
     ) -> Option<(MachineName, ToNode)> {
         let entry = self.copies.get(pack)?.clone();
         let planned = manifest.holders(pack);
-        if manifest.pending() == Some(pack.checkpoint) {
+        // With a choice of holders, none was bound to have it.
+        if manifest.pending() == Some(pack.checkpoint) && planned.len() <= COPIES {
             let late = planned.iter().filter(|name| !entry.holders.contains(name));
             late.for_each(|name| self.note_overdue(name, pack));
         }

@@ -25,7 +25,7 @@ impl Inventory {
     ) -> Result<Vec<PackRead>, Vec<MachineName>> {
         let mut wanted = BTreeMap::<PackId, Vec<PartitionId>>::new();
         for (&field, &checkpoint) in manifest.sources() {
-            let cut = manifest.cut(checkpoint);
+            let cut = manifest.cut(checkpoint, field);
             for &partition in partitions {
                 // A partition that the cut lacks was added later, and starts with no data.
                 if let Some(shard) = cut.shard_of(partition) {

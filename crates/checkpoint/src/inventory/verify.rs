@@ -143,6 +143,6 @@ impl Inventory {
     }
 
     fn lacks(&self, manifest: &Manifest, field: FieldId, id: CheckpointId) -> bool {
-        self.copies.pack_count((manifest.job(), id, field)) < manifest.cut(id).shard_count()
+        self.copies.pack_count((manifest.job(), id, field)) < manifest.cut(id, field).shard_count()
     }
 }

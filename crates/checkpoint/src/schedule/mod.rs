@@ -279,12 +279,6 @@ impl Schedule {
         if is_hurried { 0 } else { self.deadline_ms().min(room_ms).try_into().unwrap_or(u32::MAX) }
     }
 
-    /// Whether a checkpoint with this deadline would take more than half of one link.
-    pub fn needs_stripes(&self, deadline_ms: u32) -> bool {
-        self.load.machine_bytes_max / ASSUMED_BYTES_PER_MS
-            > u64::from(deadline_ms / 2).max(SAVE_FIXED_MS)
-    }
-
     /// Notes that some worker has yet to reach the pending checkpoint's order. A kernel may run
     /// for hours, so that wait uses up at most half of the timeout, and the rest of it is forgotten.
     pub fn on_unreached(&mut self, now_ms: u64) {

@@ -1,5 +1,6 @@
 //! The rules of a machine's checkpoint store.
 
+mod admission;
 mod error;
 mod marks;
 mod reader;
@@ -14,6 +15,7 @@ use stencil_model::PartitionId;
 use stencil_protocol::PackId;
 use stencil_protocol::node::FromNode;
 
+pub use self::admission::{Admission, Offer};
 pub use self::error::StoreError;
 pub use self::marks::mark_folder;
 pub use self::reader::PackReader;

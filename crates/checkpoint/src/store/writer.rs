@@ -12,6 +12,10 @@ use crate::pack::{Damage, Decoder, file_name};
 const RESERVE_DIVISOR: u64 = 8;
 const RESERVE_BYTES_MAX: u64 = 256 << 20;
 
+pub(super) fn reserve_bytes(disk_bytes: u64) -> u64 {
+    RESERVE_BYTES_MAX.min(disk_bytes / RESERVE_DIVISOR)
+}
+
 /// A pack on its way into a [`Store`]. Dropping it before it is committed removes it.
 pub struct PackWriter<'a, D: Disk> {
     store: &'a Store<D>,
@@ -128,7 +132,7 @@ impl<D: Disk> PackWriter<'_, D> {
         let fills_block = written % block + bytes.len() as u64 >= block;
         if (written == 0 || fills_block || self.decoder.is_whole())
             && let Some((free, total)) = self.store.disk.space()
-            && free < bytes.len() as u64 + RESERVE_BYTES_MAX.min(total / RESERVE_DIVISOR)
+            && free < bytes.len() as u64 + reserve_bytes(total)
         {
             return Err(StoreError::Full);
         }

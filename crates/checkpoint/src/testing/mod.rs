@@ -2,9 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+
+use stencil_model::{FieldId, PartitionId};
+use stencil_protocol::worker::{Shard, ShardWrite};
+use stencil_protocol::{CheckpointId, ShardId};
 
 use crate::Disk;
 
@@ -173,4 +178,17 @@ impl Disk for MemoryDisk {
             Ok(())
         })
     }
+}
+
+/// A save of one shard, in one piece, to every one of `stores`.
+pub fn plain_write(
+    checkpoint: CheckpointId,
+    id: ShardId,
+    fields: Vec<FieldId>,
+    stores: &[SocketAddr],
+) -> ShardWrite {
+    let partitions = PartitionId(0)..=PartitionId(u32::MAX);
+    let shards = vec![Shard { id, partitions, holders: Vec::new(), fields: fields.clone() }];
+    let (stores, sets) = (stores.to_vec(), vec![(1 << stores.len()) - 1]);
+    ShardWrite { checkpoint, shards, fields, stores, sets, ..ShardWrite::default() }
 }

@@ -3,12 +3,15 @@
 //! A connection carries one [`Request`], and the key of the bulk frames in which packs then travel.
 //! No frame spans two packs, and a pack ends where its header says.
 
+mod pieces;
 mod read;
+mod router;
 mod server;
 mod session;
 #[cfg(test)]
 mod tests;
 mod throttle;
+mod upload;
 mod write;
 
 use std::net::SocketAddr;
@@ -19,34 +22,31 @@ use stencil_model::PartitionId;
 use stencil_net::{Access, BulkKey, Connection, Error, Service, connect_within};
 use stencil_protocol::PackId;
 
+pub use self::pieces::Piece;
 pub use self::read::read_packs;
+pub use self::router::{Claim, Outcome, Router, Transfer};
 pub use self::server::StoreServer;
 pub use self::throttle::lift_throttles;
-pub use self::write::{WriteError, part_of, write_shard};
-use crate::StoreError;
+pub use self::write::{WriteError, write_shard};
+use crate::{Admission, Offer, StoreError};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// The store gives its [`Admission`]. If it is ready, these packs follow, and it gives its
-    /// [`WriteOutcome`] once they are synced.
-    Put(Vec<PackId>),
-    /// The store gives its [`WriteOutcome`] in a bulk frame, and then a pack of these partitions, or
+    /// The store gives its [`Admission`]. If it agrees, the packs follow, and it gives its
+    /// [`Verdict`] once they are synced.
+    Put(Offer),
+    /// The store offers these packs of its own to another, and gives the [`Outcome`]. It declines unless
+    /// its machine has less left to send than the worker's `backlog`, and stops if the worker hangs up.
+    PassOn { offer: Offer, to: SocketAddr, backlog: u64 },
+    /// A worker of the store's machine says how many bytes it has left to send, whenever that changes.
+    Backlog,
+    /// The store gives its [`Verdict`] in a bulk frame, and then a pack of these partitions, or
     /// else of all. It hangs up if the copy turns out to be corrupt. A job waits for the partitions that it asks
     /// for, so they are sent at once. A whole pack is for a repair, and is paced.
     Get(PackId, Option<Vec<PartitionId>>),
 }
 
-/// Whether a store has room for another write. If not, it hangs up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Admission {
-    Ready,
-    /// It has as many as it takes at once, and they are moving.
-    Busy,
-    /// It has as many, and none has moved for a long time.
-    Stuck,
-}
-
-type WriteOutcome = Result<(), String>;
+type Verdict = Result<(), String>;
 
 async fn ask(
     access: &Access,

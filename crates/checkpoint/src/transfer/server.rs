@@ -105,8 +105,8 @@ async fn run(
             Some(_) = sessions.threads.join_next() => {}
             connection = listener.accept(), if has_room => {
                 if connection.service() == Service::Store {
-                    let writes = writes.clone();
-                    sessions.spawn_transfer(async move |store| session::serve(store, &writes, connection).await);
+                    let (writes, access) = (writes.clone(), access.clone());
+                    sessions.spawn_transfer(async move |store| session::serve(store, &access, &writes, connection).await);
                 }
             }
             order = inbox.recv(), if has_room => {

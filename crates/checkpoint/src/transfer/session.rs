@@ -1,6 +1,7 @@
 //! The work of a store's server. Each of these has a thread to itself, and blocks it on the disk,
 //! so a chunk is decrypted, checked and written while it is in one core's cache.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -13,10 +14,11 @@ use tokio::time::{Instant, sleep};
 
 use super::read::{Download, attempts};
 use super::throttle::Throttle;
-use super::{Admission, Request, WriteOutcome, within};
+use super::upload::Upload;
+use super::{Offer, Outcome, Request, Verdict, within};
 use crate::{Folder, Store, StoreError};
 
-/// Longer than a writer waits for its other holders.
+/// How long a store waits for a peer that has fallen silent.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// How many packs share a sync of the folder. Each keeps a file open until then.
 const BATCH_MAX: usize = 32;
@@ -41,55 +43,128 @@ pub struct Writes {
     /// Held while a chunk is checked and written, and never while waiting for the network. They are
     /// given in order, so no write falls silent while others move.
     pub(super) turns: Semaphore,
-    moved: Mutex<Instant>,
+    /// What each connection stands for, by its peer's address.
+    loads: Mutex<BTreeMap<SocketAddr, Load>>,
+}
+
+/// A number of bytes.
+#[derive(Clone, Copy)]
+enum Load {
+    Arriving(u64),
+    PassedOn(u64),
+    /// What one of the machine's workers has left to send.
+    Backlog(u64),
 }
 
 impl Writes {
     pub fn new(cores: usize) -> Self {
         let turns = Semaphore::new(TURNS_PER_CORE * cores);
-        Self { places: Semaphore::new(WRITES_MAX), turns, moved: Mutex::new(Instant::now()) }
+        Self { places: Semaphore::new(WRITES_MAX), turns, loads: Mutex::default() }
     }
 
-    fn note_progress(&self) {
-        *self.moved.lock() = Instant::now();
+    fn note(&self, connection: &Connection, load: Load) {
+        self.loads.lock().insert(connection.peer_addr(), load);
+    }
+
+    /// The bytes that the machine has yet to send, and to receive. Each worker compares the first with
+    /// its own, so only the one that is furthest behind counts.
+    fn totals(&self) -> (u64, u64) {
+        let (mut backlog, mut passed_on, mut arriving) = (0, 0_u64, 0_u64);
+        for &load in self.loads.lock().values() {
+            match load {
+                Load::Arriving(bytes) => arriving = arriving.saturating_add(bytes),
+                Load::PassedOn(bytes) => passed_on = passed_on.saturating_add(bytes),
+                Load::Backlog(bytes) => backlog = bytes.max(backlog),
+            }
+        }
+        (backlog.saturating_add(passed_on), arriving)
     }
 }
 
 /// Answers one connection.
-pub async fn serve(store: &Store<Folder>, writes: &Writes, mut connection: Connection) {
+pub async fn serve(
+    store: &Store<Folder>,
+    access: &Access,
+    writes: &Writes,
+    mut connection: Connection,
+) {
+    let (peer, connection) = (connection.peer_addr(), &mut connection);
     let request = within(SILENCE_MAX, async {
         connection.move_here()?;
         connection.recv().await
     });
     let outcome = match request.await {
-        Ok((Request::Put(packs), key)) => admit(store, writes, &mut connection, &key, &packs).await,
-        Ok((Request::Get(pack, wanted), key)) => {
-            send(store, &mut connection, key, pack, wanted).await
+        Ok((Request::Put(offer), key)) => take(store, writes, connection, &key, &offer).await,
+        Ok((Request::PassOn { offer, to, backlog }, _)) => {
+            let place = writes.places.try_acquire().ok().filter(|_| writes.totals().0 < backlog);
+            let outcome = match place {
+                None => Ok(Outcome::SourceBusy),
+                Some(_place) => {
+                    writes.note(connection, Load::PassedOn(offer.bytes));
+                    tokio::select! {
+                        outcome = pass_on(store, access, offer, to) => outcome,
+                        _ = connection.recv::<()>() => Err(stencil_net::Error::Closed.into()),
+                    }
+                }
+            };
+            let outcome = outcome.unwrap_or_else(|why| Outcome::Failed(why.to_string()));
+            within(SILENCE_MAX, connection.send(&outcome)).await
         }
+        Ok((Request::Backlog, _)) => loop {
+            // A worker that has stopped must not keep its store from taking pieces.
+            match within(SILENCE_MAX, connection.recv()).await {
+                Ok(bytes) => writes.note(connection, Load::Backlog(bytes)),
+                Err(why) => break Err(why),
+            }
+        },
+        Ok((Request::Get(pack, wanted), key)) => send(store, connection, key, pack, wanted).await,
         Err(why) => Err(why),
     };
+    writes.loads.lock().remove(&peer);
     if let Err(why) = outcome {
-        tracing::debug!(peer = %connection.peer_addr(), %why, "a transfer ended early");
+        tracing::debug!(%peer, %why, "a transfer ended early");
     }
 }
 
-/// Takes a write if there is room for it, and otherwise says so at once.
-async fn admit(
+/// Takes a piece if there is room for it, and otherwise says so at once.
+async fn take(
     store: &Store<Folder>,
     writes: &Writes,
     connection: &mut Connection,
     key: &BulkKey,
-    packs: &[PackId],
+    offer: &Offer,
 ) -> Result<(), StoreError> {
-    let Ok(_place) = writes.places.try_acquire() else {
-        let is_moving = writes.moved.lock().elapsed() < SILENCE_MAX;
-        let refusal = if is_moving { Admission::Busy } else { Admission::Stuck };
-        return within(SILENCE_MAX, connection.send(&refusal)).await;
-    };
-    writes.note_progress();
-    within(SILENCE_MAX, connection.send(&Admission::Ready)).await?;
-    let outcome = receive(store, writes, connection, key, packs).await;
+    let (place, (backlog, arriving)) = (writes.places.try_acquire(), writes.totals());
+    let admission =
+        if place.is_ok() { store.admit(offer, backlog, arriving) } else { Err(Outcome::Busy) };
+    if admission.is_err() {
+        return within(SILENCE_MAX, connection.send(&admission)).await;
+    }
+    writes.note(connection, Load::Arriving(offer.bytes));
+    within(SILENCE_MAX, connection.send(&admission)).await?;
+    let outcome = receive(store, writes, connection, key, &offer.packs).await;
     within(SILENCE_MAX, connection.send(&verdict(&outcome))).await.and(outcome)
+}
+
+/// Sends packs from the disk to another store, a chunk at a time.
+async fn pass_on(
+    store: &Store<Folder>,
+    access: &Access,
+    offer: Offer,
+    to: SocketAddr,
+) -> Result<Outcome, StoreError> {
+    let packs = offer.packs.clone();
+    let mut upload = match Upload::begin(access, to, offer).await? {
+        Ok(upload) => upload,
+        Err(refusal) => return Ok(refusal),
+    };
+    for pack in packs {
+        let mut reader = store.read(pack, None)?;
+        while let Some(chunk) = reader.next_chunk()? {
+            upload.send(chunk).await?;
+        }
+    }
+    upload.finish().await
 }
 
 async fn receive(
@@ -109,7 +184,6 @@ async fn receive(
                 let chunk = within(SILENCE_MAX, frames.recv(connection)).await?;
                 let _turn = writes.turns.acquire().await;
                 writer.append(chunk)?;
-                writes.note_progress();
             }
             writers.push(writer);
         }
@@ -144,7 +218,7 @@ async fn send(
     Ok(())
 }
 
-fn verdict<T>(outcome: &Result<T, StoreError>) -> WriteOutcome {
+fn verdict<T>(outcome: &Result<T, StoreError>) -> Verdict {
     outcome.as_ref().map(drop).map_err(StoreError::to_string)
 }
 

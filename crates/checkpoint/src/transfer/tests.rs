@@ -5,7 +5,6 @@ use std::sync::Arc;
 use stencil_model::{Buffer, FieldId};
 use stencil_net::Listener;
 use stencil_protocol::node::{FromNode, StoreOrder};
-use stencil_protocol::worker::{Shard, ShardWrite};
 use stencil_protocol::{CheckpointId, ConfirmationId, JobId, ShardId, Timeouts};
 
 use super::session::{WRITES_MAX, Writes, serve};
@@ -16,11 +15,15 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const OTHER: PackId =
     PackId { job: JobId(1), checkpoint: CheckpointId(1), shard: ShardId(1), field: FieldId(0) };
 
+fn put_other() -> Request {
+    let claim = Claim { backlog_max: u64::MAX, is_last_resort: true };
+    Request::Put(Offer { packs: vec![OTHER], bytes: 0, claim })
+}
+
 /// Writes a tiny pack of the same checkpoint as [`OTHER`].
 async fn write(access: &Access, holders: Vec<SocketAddr>) -> Result<(), WriteError> {
     let (PackId { job, checkpoint, field, .. }, partition) = (OTHER, PartitionId(0));
-    let shards = vec![Shard { id: ShardId(0), partitions: partition..=partition, holders }];
-    let write = ShardWrite { checkpoint, shards, fields: vec![field], deadline_ms: 0 };
+    let write = crate::plain_write(checkpoint, ShardId(0), vec![field], &holders);
     let fields = vec![(field, vec![(partition, Arc::new(Buffer::from(&[7_u8; 8][..])))])];
     let timeouts = Timeouts::new(200, PATIENCE.as_millis() as u64).unwrap();
     write_shard(access, timeouts, job, &write, fields).await
@@ -33,12 +36,12 @@ async fn a_busy_store_obeys_orders_and_its_writers_wait_for_their_turn() {
     let start =
         |nth: usize| StoreServer::start(folders[nth].path(), ([127, 0, 0, 1], 0).into(), &access);
     let (busy, idle) = (start(0).await.unwrap(), start(1).await.unwrap());
-    let other = Request::Put(vec![OTHER]);
+    let other = put_other();
     let (mut others, key) = (Vec::new(), BulkKey::random().unwrap());
     for nth in 0..2 * WRITES_MAX {
         let mut connection = ask(&access, busy.local_addr(), &other, &key, PATIENCE).await.unwrap();
         let admission: Admission = within(PATIENCE, connection.recv()).await.unwrap();
-        assert_eq!(admission == Admission::Ready, nth < WRITES_MAX);
+        assert_eq!(admission.is_ok(), nth < WRITES_MAX);
         others.push(connection);
     }
     let mut events = busy.subscribe().1;
@@ -61,13 +64,15 @@ async fn four_writes_work_at_once_on_one_core_and_none_keeps_its_turn_while_it_w
     let mut listener = Listener::bind("127.0.0.1:0", &access).await.unwrap();
     let (address, writes) = (listener.local_addr(), Writes::new(1));
     let serve_two = async {
-        let first = serve(&store, &writes, listener.accept().await);
-        tokio::join!(first, async { serve(&store, &writes, listener.accept().await).await })
+        let first = serve(&store, &access, &writes, listener.accept().await);
+        tokio::join!(first, async {
+            serve(&store, &access, &writes, listener.accept().await).await
+        })
     };
     let write_two = async {
-        let (request, key) = (Request::Put(vec![OTHER]), BulkKey::random().unwrap());
+        let (request, key) = (put_other(), BulkKey::random().unwrap());
         let mut silent = ask(&access, address, &request, &key, PATIENCE).await.unwrap();
-        assert_eq!(silent.recv::<Admission>().await.unwrap(), Admission::Ready);
+        assert_eq!(silent.recv::<Admission>().await.unwrap(), Ok(()));
         assert_eq!(writes.turns.available_permits(), 4);
 
         let turns = writes.turns.acquire_many(4).await.unwrap();

@@ -39,13 +39,17 @@ impl Throttle {
     }
 
     /// Notes that `bytes` were sent, and waits until more may be.
-    pub async fn rest_after(&mut self, bytes: usize) {
+    pub fn rest_after(&mut self, bytes: usize) -> impl Future<Output = ()> + use<> {
         let now = Instant::now();
-        let due = self.on_sent(now, bytes as u64);
+        self.on_sent(now, bytes as u64);
         if LIFTED_UNTIL.lock().is_some_and(|until| now < until) {
             self.due = now;
-        } else if due > now {
-            sleep_until(self.due).await;
+        }
+        let due = self.due;
+        async move {
+            if due > now {
+                sleep_until(due).await;
+            }
         }
     }
 

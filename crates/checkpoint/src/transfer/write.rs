@@ -1,45 +1,55 @@
-//! Sending a worker's shards to their holders.
+//! Carries out a worker's save: the transfers that its [`Router`] chooses.
 
-use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use parking_lot::Mutex;
 use stencil_model::FieldId;
-use stencil_net::{Access, BULK_FRAME_BYTES, BulkKey, BulkSender, CONNECT_TIMEOUT, Connection};
-use stencil_protocol::worker::{Shard, ShardWrite};
-use stencil_protocol::{JobId, PackId, Timeouts};
+use stencil_net::{Access, BulkKey};
+use stencil_protocol::worker::ShardWrite;
+use stencil_protocol::{JobId, Timeouts};
 use tokio::sync::watch;
-use tokio::task::{JoinSet, yield_now};
-use tokio::time::{Instant, sleep};
+use tokio::task::{AbortHandle, JoinSet, yield_now};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::throttle::Throttle;
-use super::{Admission, Request, WriteOutcome, ask, silent_for, within};
-use crate::StoreError;
+use super::upload::{DIAL_MAX, SYNC_MAX, Upload};
+use super::{Offer, Outcome, Piece, Request, Router, Transfer, ask, silent_for, within};
 use crate::pack::{self, Encoder};
+use crate::{COPIES, StoreError};
 
-/// How long to wait while no holder answers. Then it is probably this process that is slow.
-const SILENCE_MAX: Duration = CONNECT_TIMEOUT;
-/// How long holders may take to sync, or all of them to make room for a chunk, on disks that many
-/// writers share. Nothing else waits for this.
-const SYNC_MAX: Duration = Duration::from_secs(300);
-/// The first and the longest rest before a busy store is asked again.
-const REST_MIN: Duration = Duration::from_millis(100);
-const REST_MAX: Duration = Duration::from_secs(3);
 /// About ten milliseconds of work.
 const CHUNKS_IN_TURN: u64 = 32;
 
-/// No holder took a shard. It says why, for each.
+/// No store took some piece. It says why, for each.
 #[derive(Debug, thiserror::Error)]
 #[error("no store took the checkpoint: {}", .0.join("; "))]
 pub struct WriteError(Vec<String>);
 
-/// Sends each shard's packs of `fields` to its holders, and waits until they have synced them.
-/// Each shard is a task of its own, so a runtime with several threads sends them side by side.
+/// What the transfers of one save share.
+struct Save {
+    access: Access,
+    stores: Vec<SocketAddr>,
+    own: Option<usize>,
+    /// How long a store may be silent, once another has the piece.
+    stall_max: Duration,
+    pace: Mutex<Throttle>,
+}
+
+/// A piece that lacks copies, and the tasks that are making them.
+struct Unfinished {
+    piece: Arc<Piece>,
+    has_copy: watch::Sender<bool>,
+    tasks: Vec<AbortHandle>,
+}
+
+/// Sends `fields` in pieces, and waits until each is synced on enough stores. Each transfer is a
+/// task of its own, so a runtime with several threads makes them side by side.
 ///
-/// A holder that fails or stalls is left behind, since the leader rebuilds missing copies from any
-/// one. So success does not mean that the checkpoint is saved. Each buffer is released as soon as
-/// it is sent. Dropping the future abandons the write.
+/// A store that fails or stalls is left behind, and the leader rebuilds missing copies from any one.
+/// So success does not mean that the checkpoint is saved. Each buffer is released as soon as its piece
+/// is done. Dropping the future abandons the write.
 pub async fn write_shard(
     access: &Access,
     timeouts: Timeouts,
@@ -47,152 +57,160 @@ pub async fn write_shard(
     write: &ShardWrite,
     fields: Vec<(FieldId, pack::Partitions)>,
 ) -> Result<(), WriteError> {
-    let mut sends = JoinSet::new();
-    for shard in write.shards.clone() {
-        let (access, write, part) = (access.clone(), write.clone(), part_of(&shard, &fields));
-        sends.spawn(async move { send_shard(&access, timeouts, job, &write, &shard, part).await });
-    }
+    let pieces = Piece::all_of(job, write, &fields);
     drop(fields);
-    while let Some(sent) = sends.join_next().await {
-        sent.unwrap_or_else(|error| Err(WriteError(vec![error.to_string()])))?;
+    let (began, mut router) =
+        (Instant::now(), Router::new(write, pieces.iter().map(|it| it.bytes), 0));
+    let now_ms = || began.elapsed().as_millis() as u64;
+    let own = write.is_first_store_own.then_some(0);
+    let sends = (write.stores.len().min(COPIES) - own.iter().len()) as u64;
+    let bytes = sends * pieces.iter().map(|it| it.bytes).sum::<u64>();
+    let save = Arc::new(Save {
+        access: access.clone(),
+        stores: write.stores.clone(),
+        own,
+        stall_max: Duration::from_millis(timeouts.store_stall_ms()),
+        pace: Throttle::new(bytes, Duration::from_millis(write.deadline_ms.into())).into(),
+    });
+    let (backlog, mut reporter) = (watch::Sender::new(router.backlog()), JoinSet::new());
+    if let Some(own) = own.filter(|_| pieces.len() > 1) {
+        reporter.spawn(report_backlog(access.clone(), write.stores[own], backlog.subscribe()));
     }
-    Ok(())
-}
-
-/// The part of a worker's `fields` that is in `shard`.
-pub fn part_of(
-    shard: &Shard,
-    fields: &[(FieldId, pack::Partitions)],
-) -> Vec<(FieldId, pack::Partitions)> {
-    let select = |all: &pack::Partitions| {
-        all.iter().filter(|(id, _)| shard.partitions.contains(id)).cloned().collect()
+    let unfinished = |piece: Piece| {
+        Some(Unfinished { piece: piece.into(), has_copy: watch::Sender::new(false), tasks: vec![] })
     };
-    fields.iter().map(|(field, all)| (*field, select(all))).collect()
-}
-
-async fn send_shard(
-    access: &Access,
-    timeouts: Timeouts,
-    job: JobId,
-    write: &ShardWrite,
-    shard: &Shard,
-    fields: Vec<(FieldId, pack::Partitions)>,
-) -> Result<(), WriteError> {
-    let id = |field| PackId { job, checkpoint: write.checkpoint, shard: shard.id, field };
-    let request = Request::Put(fields.iter().map(|&(field, _)| id(field)).collect());
-    let stall_max = Duration::from_millis(timeouts.store_stall_ms());
-    let deadline = Instant::now() + Duration::from_millis(write.deadline_ms.into());
-    let key = BulkKey::random().map_err(|why| WriteError(vec![why.to_string()]))?;
-    let mut holders = await_turn(access, &shard.holders, &request, &key, stall_max).await;
-    let mut frames = BulkSender::new(key);
-    let total: usize = fields.iter().flat_map(|(_, all)| all).map(|(_, data)| data.len()).sum();
-    let mut pace = Throttle::new(total as u64, deadline - Instant::now());
-    let mut sent = 0;
-    for (field, partitions) in fields {
-        let mut encoder = Encoder::new(id(field), partitions);
-        while let Some(chunk) = encoder.next_chunk() {
-            for piece in chunk.chunks(BULK_FRAME_BYTES) {
-                let frame = frames.seal(piece);
-                let sends = holders.open.iter_mut().map(|(_, to)| within(SYNC_MAX, frame.send(to)));
-                let outcomes = together(sends, stall_max).await;
-                holders.keep_successful(outcomes)?;
-            }
-            pace.rest_after(chunk.len()).await;
-            // A save at full speed must not keep the runtime's other tasks waiting.
-            sent += 1;
-            if sent % CHUNKS_IN_TURN == 0 {
-                yield_now().await;
-            }
+    let mut pieces = Vec::from_iter(pieces.into_iter().map(unfinished));
+    let (mut tasks, mut failures) = (JoinSet::new(), Vec::new());
+    while !router.is_over() {
+        let asked_ms = now_ms();
+        while let Some(transfer) = router.next(asked_ms) {
+            let it = pieces[transfer.piece].as_mut().expect("a piece that is done goes nowhere");
+            let work = save.clone().run(
+                transfer,
+                it.piece.clone(),
+                router.backlog(),
+                it.has_copy.subscribe(),
+            );
+            it.tasks.push(tasks.spawn(async move { (transfer, work.await) }));
+        }
+        let wake = router.wake_at_ms(asked_ms).map(|ms| began + Duration::from_millis(ms));
+        let (transfer, outcome) = tokio::select! {
+            Some(ended) = tasks.join_next() => match ended {
+                Ok(ended) => ended,
+                Err(error) if error.is_cancelled() => continue,
+                Err(error) => return Err(WriteError(vec![error.to_string()])),
+            },
+            () = sleep_until(wake.unwrap_or_else(|| Instant::now() + SYNC_MAX)) => continue,
+        };
+        if let Outcome::Failed(why) = &outcome {
+            let (store, from) =
+                (write.stores[transfer.to], transfer.from.map(|it| write.stores[it]));
+            tracing::warn!(%store, ?from, %why, "a store did not take a piece of a checkpoint");
+            failures.push(format!("{store}: {why}"));
+        }
+        tracing::debug!(?transfer, ?outcome, ms = now_ms(), "a transfer ended");
+        router.on_outcome(transfer, &outcome, now_ms());
+        backlog.send_replace(router.backlog());
+        for (index, piece) in pieces.iter_mut().enumerate() {
+            piece.iter().for_each(|it| _ = it.has_copy.send_replace(router.has_copy(index)));
+            let done = piece.take_if(|_| router.is_done(index));
+            done.iter().flat_map(|it| &it.tasks).for_each(AbortHandle::abort);
         }
     }
-    let verdicts = holders.open.iter_mut().map(|(_, from)| hear_verdict(from));
-    let outcomes = join_all(verdicts).await;
-    holders.keep_successful(outcomes)
+    // Their buffers are released only once the tasks have ended.
+    tasks.shutdown().await;
+    failures.dedup();
+    let is_whole = (0..pieces.len()).all(|piece| router.has_copy(piece));
+    is_whole.then_some(()).ok_or(WriteError(failures))
 }
 
-async fn hear_verdict(from: &mut Connection) -> Result<(), StoreError> {
-    within(SYNC_MAX, from.recv::<WriteOutcome>()).await?.map_err(StoreError::Remote)
-}
-
-/// Waits until the stores that work all have room at once. It keeps no place meanwhile, or two writers
-/// could each have one that the other waits for. The leader decides when it has taken too long.
-async fn await_turn(
-    access: &Access,
-    stores: &[SocketAddr],
-    request: &Request,
-    key: &BulkKey,
-    stall_max: Duration,
-) -> Holders {
-    let dial = |&store| async move {
-        let mut connection = ask(access, store, request, key, SILENCE_MAX).await?;
-        Ok((within(SILENCE_MAX, connection.recv()).await?, connection))
-    };
-    let mut rest = REST_MIN;
+/// Keeps the machine's own store told how much is left to send, so that it takes on no more meanwhile.
+async fn report_backlog(
+    access: Access,
+    store: SocketAddr,
+    mut backlog: watch::Receiver<u64>,
+) -> Result<(), StoreError> {
+    let mut connection =
+        ask(&access, store, &Request::Backlog, &BulkKey::random()?, DIAL_MAX).await?;
     loop {
-        let answers = together(stores.iter().map(dial), stall_max).await;
-        let any_is = |wanted| answers.iter().flatten().any(|(it, _)| *it == wanted);
-        if !any_is(Admission::Busy) && (any_is(Admission::Ready) || !any_is(Admission::Stuck)) {
-            let mut holders = Holders::default();
-            for (&store, answer) in stores.iter().zip(answers) {
-                match answer {
-                    Ok((Admission::Ready, connection)) => holders.open.push((store, connection)),
-                    Ok(_) => {
-                        let why = StoreError::Remote("its disk has stopped taking writes".into());
-                        holders.failures.push(failure(store, &why));
-                    }
-                    Err(why) => holders.failures.push(failure(store, &why)),
+        let bytes = *backlog.borrow_and_update();
+        connection.send(&bytes).await?;
+        if backlog.wait_for(|&it| it != bytes).await.is_err() {
+            return Ok(());
+        }
+    }
+}
+
+impl Save {
+    async fn run(
+        self: Arc<Self>,
+        Transfer { from, to, claim, .. }: Transfer,
+        piece: Arc<Piece>,
+        backlog: u64,
+        has_copy: watch::Receiver<bool>,
+    ) -> Outcome {
+        let offer = Offer { packs: piece.ids(), bytes: piece.bytes, claim };
+        let outcome = match from {
+            Some(from) => {
+                let request = Request::PassOn { offer, to: self.stores[to], backlog };
+                self.pass_on(self.stores[from], &request).await
+            }
+            None => self.send(offer, to, &piece, has_copy).await,
+        };
+        outcome.unwrap_or_else(|why| Outcome::Failed(why.to_string()))
+    }
+
+    async fn pass_on(&self, from: SocketAddr, request: &Request) -> Result<Outcome, StoreError> {
+        let mut connection =
+            ask(&self.access, from, request, &BulkKey::random()?, DIAL_MAX).await?;
+        within(SYNC_MAX, connection.recv()).await
+    }
+
+    async fn send(
+        &self,
+        offer: Offer,
+        to: usize,
+        piece: &Piece,
+        mut has_copy: watch::Receiver<bool>,
+    ) -> Result<Outcome, StoreError> {
+        let begin = Upload::begin(&self.access, self.stores[to], offer);
+        let mut upload = match self.unless_stalled(&mut has_copy, begin).await? {
+            Ok(upload) => upload,
+            Err(refusal) => return Ok(refusal),
+        };
+        let mut sent = 0;
+        for (id, partitions) in &piece.packs {
+            let mut encoder = Encoder::new(*id, partitions.clone());
+            while let Some(chunk) = encoder.next_chunk() {
+                self.unless_stalled(&mut has_copy, upload.send(chunk)).await?;
+                if Some(to) != self.own {
+                    let rest = self.pace.lock().rest_after(chunk.len());
+                    rest.await;
+                }
+                // A save at full speed must not keep the runtime's other tasks waiting.
+                sent += 1;
+                if sent % CHUNKS_IN_TURN == 0 {
+                    yield_now().await;
                 }
             }
-            return holders;
         }
-        drop(answers);
-        // Writers that were turned away together should not come back together.
-        let share = RandomState::new().hash_one(rest) as f64 / u64::MAX as f64;
-        sleep(rest.mul_f64(0.5 + share / 2.0)).await;
-        rest = REST_MAX.min(2 * rest);
+        upload.finish().await
     }
-}
 
-/// Takes a step with each holder, and fails those that fall too far behind the first to succeed.
-async fn together<T>(
-    steps: impl Iterator<Item = impl Future<Output = Result<T, StoreError>>>,
-    stall_max: Duration,
-) -> Vec<Result<T, StoreError>> {
-    let has_succeeded = &watch::Sender::new(false);
-    join_all(steps.map(|step| async move {
-        let left_behind = async {
-            drop(has_succeeded.subscribe().wait_for(|&any| any).await);
-            sleep(stall_max).await;
+    /// While no store has the piece, it is probably this process that is slow, so the step may take longer.
+    async fn unless_stalled<T>(
+        &self,
+        has_copy: &mut watch::Receiver<bool>,
+        step: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, StoreError> {
+        let stalled = async {
+            drop(has_copy.wait_for(|&it| it).await);
+            sleep(self.stall_max).await;
         };
         tokio::select! {
             biased;
-            outcome = step => outcome.inspect(|_| _ = has_succeeded.send_replace(true)),
-            () = left_behind => Err(silent_for(stall_max)),
+            outcome = step => outcome,
+            () = stalled => Err(silent_for(self.stall_max)),
         }
-    }))
-    .await
-}
-
-#[derive(Default)]
-struct Holders {
-    open: Vec<(SocketAddr, Connection)>,
-    failures: Vec<String>,
-}
-
-impl Holders {
-    /// Takes an outcome for each open holder, and fails if none is left.
-    fn keep_successful(&mut self, outcomes: Vec<Result<(), StoreError>>) -> Result<(), WriteError> {
-        let mut outcomes = outcomes.into_iter();
-        self.open.retain(|&(store, _)| {
-            let Some(Err(why)) = outcomes.next() else { return true };
-            self.failures.push(failure(store, &why));
-            false
-        });
-        if self.open.is_empty() { Err(WriteError(self.failures.clone())) } else { Ok(()) }
     }
-}
-
-fn failure(store: SocketAddr, why: &StoreError) -> String {
-    tracing::warn!(%store, %why, "a store did not take a checkpoint");
-    format!("{store}: {why}")
 }

@@ -269,10 +269,10 @@ fn a_machine_is_unreachable_only_if_all_that_is_lacking_is_on_it_alone() {
 }
 
 #[test]
-fn a_striped_checkpoint_needs_every_copy_and_is_restored_after_any_two_losses() {
+fn a_checkpoint_in_pieces_needs_every_copy_and_is_restored_after_any_two_losses() {
     for count in [3, 6, 7, 12] {
         let mut world = World::new(count);
-        world.is_striped = true;
+        world.is_in_pieces = true;
         world.begin(&[0, 1]);
         world.deliver(1);
         assert!(!world.acknowledge());

@@ -5,6 +5,7 @@ mod export;
 mod inventory;
 mod manifest;
 mod packs;
+mod routing;
 mod schedule;
 mod slow_disks;
 mod spread;
@@ -15,6 +16,7 @@ mod world;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use stencil_checkpoint::Cuts;
 use stencil_checkpoint::pack::Partitions;
 use stencil_model::{Buffer, FieldId, PartitionId};
 use stencil_protocol::{CheckpointId, JobId, MachineName, PackId, ShardId};
@@ -23,6 +25,11 @@ const JOB: JobId = JobId(1);
 
 fn pack_id(field: u32) -> PackId {
     PackId { job: JOB, checkpoint: CheckpointId(2), shard: ShardId(3), field: FieldId(field) }
+}
+
+/// Most of it is in field 0, and a little in field 1.
+fn large_state() -> Cuts {
+    Cuts::new(2 << 30, &[(FieldId(0), 99), (FieldId(1), 1)])
 }
 
 fn machine(number: u16) -> MachineName {

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_checkpoint::{Copysets, Manifest};
+use stencil_checkpoint::{Copysets, Cuts, Manifest};
 use stencil_model::{FieldId, PartitionId};
 use stencil_protocol::{CheckpointId, MachineName};
 
-use crate::{JOB, address, machine};
+use crate::{JOB, address, large_state, machine};
 
 fn copysets(numbers: impl IntoIterator<Item = u16>) -> Option<Copysets> {
     Copysets::new(numbers.into_iter().map(|number| (machine(number), address(number))))
@@ -32,51 +32,36 @@ fn copysets_are_even_and_stable() {
 }
 
 #[test]
-fn stripes_use_more_links_but_form_no_more_sets() {
+fn pieces_have_a_choice_of_seven_machines_and_form_nine_sets_for_each() {
     for count in [3, 4, 5, 6, 7, 8, 24, 1200] {
         let mut sets = copysets(0..count).unwrap();
-        sets.balance(|name| name.0[1..].parse().unwrap());
-        sets.stripe();
+        sets.cut(large_state());
         let mut distinct = BTreeSet::new();
         for owner in (0..count).map(machine) {
             let mut reached = BTreeSet::new();
+            assert_eq!(sets.of(&owner)[0][0].0, owner);
             for set in sets.of(&owner) {
                 let names: BTreeSet<_> = set.iter().map(|holder| holder.0.clone()).collect();
-                assert_eq!((&set[0].0, names.len()), (&owner, 3));
+                assert_eq!(names.len(), 3);
                 reached.extend(names.clone());
                 distinct.insert(names);
             }
-            assert_eq!(reached.len(), if count < 7 { count.min(5).into() } else { 7 });
+            assert_eq!(reached.len(), usize::from(count.min(7)));
         }
-        assert!(distinct.len() <= count.into());
+        assert!(distinct.len() <= 9 * usize::from(count));
     }
 }
 
 #[test]
-fn uneven_states_are_spread_so_that_no_disk_gets_much_more_than_the_mean() {
-    for count in [3, 4, 5, 24, 25, 26, 1200] {
-        let mut sets = copysets(0..count).unwrap();
-        sets.balance(|_| 7);
-        assert_eq!(Some(&sets), copysets(0..count).as_ref(), "even states keep the usual ring");
-        let bytes = |name: &MachineName| {
-            1400 + 2600 * name.0[1..].parse::<u64>().unwrap() / u64::from(count)
-        };
-        sets.balance(bytes);
-        let mut disks = BTreeMap::<_, (u32, u64)>::new();
-        for owner in 0..count {
-            let set = set_of(&sets, owner);
-            assert_eq!((&set[0], set.iter().collect::<BTreeSet<_>>().len()), (&machine(owner), 3));
-            for holder in set {
-                let disk = disks.entry(holder).or_default();
-                *disk = (disk.0 + 1, disk.1 + bytes(&machine(owner)));
-            }
-        }
-        let mean = disks.values().map(|disk| disk.1).sum::<u64>() / u64::from(count);
-        assert!(
-            disks.values().all(|&(shards, held)| shards == 3 && held < mean * 5 / 4),
-            "{disks:?}"
-        );
-    }
+fn only_large_fields_are_cut_into_shards() {
+    let (mut manifest, mut sets) = (Manifest::new(JOB, 0), copysets(0..9).unwrap());
+    let sizes = Vec::from_iter((0..201).map(|it| (FieldId(it), if it == 7 { 1 << 20 } else { 1 })));
+    sets.cut(Cuts::new(2 << 30, &sizes));
+    sizes.iter().for_each(|it| manifest.mark_written(it.0));
+    let (id, _) = manifest.begin(&sets, [(&machine(0), (0..20).map(PartitionId))], 0);
+    manifest.acknowledge(id);
+    let count = |field| manifest.saved_packs().filter(|it| it.field == FieldId(field)).count();
+    assert_eq!((count(7), count(0), manifest.saved_packs().count()), (20, 1, 220));
 }
 
 /// Begins a checkpoint of one rank, beside one with no partitions, and gives its fields.

@@ -7,8 +7,8 @@ use stencil_protocol::node::FromNode;
 use stencil_protocol::{CorrelatedLoss, FailureDomain};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::machine;
 use crate::world::{World, number};
+use crate::{large_state, machine};
 
 fn domain(zone: u16, is_durable: bool) -> FailureDomain {
     FailureDomain { zone: Some(format!("z{zone}")), is_durable }
@@ -22,7 +22,7 @@ fn fatal_losses(world: &World) -> BTreeSet<CorrelatedLoss> {
 fn sets(domain_of: impl Fn(u16) -> FailureDomain) -> (BTreeSet<Vec<u16>>, usize) {
     let world = World::of((0..1200).map(domain_of).collect());
     let mut copysets = world.inventory.copysets(0).unwrap();
-    copysets.stripe();
+    copysets.cut(large_state());
     world.inventory.spread(&mut copysets, |_| 60);
     let (mut sets, mut loads) = (BTreeSet::new(), vec![0; 1200]);
     for set in (0..1200).flat_map(|owner| copysets.of(&machine(owner))) {
@@ -72,14 +72,16 @@ fn the_copies_of_machines_whose_disks_are_avoided_are_shared_out() {
         let refusal = FromNode::NotStored(world.manifest.page(0), "the disk is full".into());
         (0..avoided).for_each(|it| world.tell(it, &refusal));
         let mut copysets = world.inventory.copysets(0).unwrap();
-        copysets.stripe();
+        copysets.cut(large_state());
         world.inventory.spread(&mut copysets, |_| 60);
         let mut loads = vec![0_u16; machines.into()];
-        for set in (0..machines).flat_map(|owner| copysets.of(&machine(owner))) {
+        let sets_of = |owner| copysets.of(&machine(owner)).into_iter().enumerate();
+        for (nth, set) in (0..machines).flat_map(sets_of) {
             let set = BTreeSet::from_iter(set.iter().map(|holder| number(&holder.0)));
             assert!(set.len() == 3 && set.iter().all(|&it| it >= avoided), "{set:?}");
             assert!(zones == 1 || BTreeSet::from_iter(set.iter().map(|it| it % zones)).len() > 1);
-            set.iter().for_each(|&it| loads[usize::from(it)] += 1);
+            // The first three are all that an outsider has, and stand for an even share of the others'.
+            set.iter().for_each(|&it| loads[usize::from(it)] += u16::from(nth < 3));
         }
         let mean = f64::from(9 * machines) / f64::from(machines - avoided);
         f64::from(loads.into_iter().max().unwrap()) / mean

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use stencil_checkpoint::pack::{self, Partitions, file_name};
-use stencil_checkpoint::{StoreServer, WriteError, read_packs, write_shard};
+use stencil_checkpoint::{StoreServer, WriteError, plain_write, read_packs, write_shard};
 use stencil_model::{FieldId, PartitionId};
 use stencil_net::Access;
-use stencil_protocol::PackId;
 use stencil_protocol::node::FromNode;
 use stencil_protocol::node::StoreOrder;
 use stencil_protocol::worker::{PackRead, Shard, ShardWrite};
+use stencil_protocol::{PackId, ShardId};
 use tokio::sync::mpsc;
 
 use crate::{JOB, owned, pack_id, partitions};
@@ -63,10 +63,8 @@ async fn write(
 ) -> Result<(), WriteError> {
     let fields: Vec<_> = (0..).map(FieldId).zip(fields).collect();
     let PackId { checkpoint, shard, .. } = pack_id(0);
-    let (ids, holders) = (fields.iter().map(|field| field.0).collect(), holders.to_vec());
-    let shards =
-        vec![Shard { id: shard, partitions: PartitionId(0)..=PartitionId(u32::MAX), holders }];
-    let write = ShardWrite { checkpoint, shards, fields: ids, deadline_ms };
+    let ids = Vec::from_iter(fields.iter().map(|field| field.0));
+    let write = ShardWrite { deadline_ms, ..plain_write(checkpoint, shard, ids, holders) };
     write_shard(access, Default::default(), JOB, &write, fields).await
 }
 
@@ -117,26 +115,51 @@ async fn a_shard_of_many_shapes_comes_back_from_any_holder() {
     until(|| nodes[0].pack_files() == 0).await;
 }
 
-#[tokio::test]
-async fn each_shard_of_a_worker_goes_to_its_own_holders() {
-    let (access, _) = Access::generate().unwrap();
-    let nodes = [Node::start(&access).await, Node::start(&access).await];
-    let data = partitions(&[1 << 20, 8, 70_000]);
-    let parts = [data[..2].to_vec(), data[2..].to_vec()];
-    let shard = |nth: usize| Shard {
-        id: stencil_protocol::ShardId(nth as u32),
-        partitions: parts[nth][0].0..=parts[nth].last().unwrap().0,
-        holders: vec![nodes[nth].addr()],
+/// Has `nodes` store a partition of 1 MiB in each of twelve shards, on any three of them.
+async fn write_pieces(access: &Access, stores: &[SocketAddr]) -> Partitions {
+    let (data, fields) = (partitions(&[1 << 20; 12]), vec![FieldId(0)]);
+    let whole = plain_write(pack_id(0).checkpoint, ShardId(0), fields, stores);
+    let shard = |id| Shard {
+        id: ShardId(id),
+        partitions: PartitionId(id)..=PartitionId(id),
+        ..whole.shards[0].clone()
     };
-    let (checkpoint, shards, fields) =
-        (pack_id(0).checkpoint, vec![shard(0), shard(1)], vec![FieldId(0)]);
-    let write = ShardWrite { checkpoint, shards, fields, deadline_ms: 0 };
-    write_shard(&access, Default::default(), JOB, &write, vec![(FieldId(0), data)]).await.unwrap();
-    for (nth, part) in parts.iter().enumerate() {
-        let pack = PackId { shard: shard(nth).id, ..pack_id(0) };
-        let bytes = std::fs::read(nodes[nth].folder.path().join(file_name(pack))).unwrap();
-        assert_eq!(stencil_checkpoint::pack::decode(pack, &bytes), Ok(owned(part)));
-        assert_eq!(nodes[nth].pack_files(), 1);
+    let sets = (0..1 << stores.len()).filter(|it: &u32| it.count_ones() == 3).collect();
+    let write = ShardWrite {
+        shards: (0..12).map(shard).collect(),
+        sets,
+        pieces: 12,
+        is_first_store_own: true,
+        ..whole.clone()
+    };
+    write_shard(access, Default::default(), JOB, &write, vec![(FieldId(0), data.clone())])
+        .await
+        .unwrap();
+    data
+}
+
+#[tokio::test]
+async fn every_piece_gets_three_sound_copies_whichever_store_is_silent_or_gone() {
+    let (access, _) = Access::generate().unwrap();
+    for (place, is_gone) in [(0, false), (0, true), (2, false), (2, true)] {
+        let nodes = futures_util::future::join_all([(); 4].map(|()| Node::start(&access))).await;
+        let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut stores = Vec::from_iter(nodes.iter().map(Node::addr));
+        // Nothing can listen on port 0.
+        stores.insert(
+            place,
+            if is_gone { ([127, 0, 0, 1], 0).into() } else { silent.local_addr().unwrap() },
+        );
+        for (partition, data) in owned(&write_pieces(&access, &stores).await) {
+            let pack = PackId { shard: ShardId(partition.0), ..pack_id(0) };
+            let files = nodes
+                .iter()
+                .filter_map(|it| std::fs::read(it.folder.path().join(file_name(pack))).ok());
+            let copies = Vec::from_iter(files.map(|it| pack::decode(pack, &it).unwrap()));
+            assert!(
+                copies.len() >= 3 && copies.iter().all(|it| *it == [(partition, data.clone())])
+            );
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use stencil_model::{FieldId, PartitionId};
 use stencil_protocol::node::{FromNode, Hello, StoreOrder, ToNode};
 use stencil_protocol::{FailureDomain, Incarnation, MachineName, PackId};
 
-use crate::{JOB, address, machine};
+use crate::{JOB, address, large_state, machine};
 
 /// Machine `m` owns partitions `6m..6m + 6`, and every pack is 10 bytes long.
 #[derive(Clone)]
@@ -18,7 +18,7 @@ pub struct World {
     pub disks: Vec<BTreeSet<PackId>>,
     /// Copies that workers have yet to deliver.
     pub unsent: Vec<(u16, PackId)>,
-    pub is_striped: bool,
+    pub is_in_pieces: bool,
     pub domains: Vec<FailureDomain>,
 }
 
@@ -45,7 +45,7 @@ impl World {
             inventory,
             disks,
             unsent: Vec::new(),
-            is_striped: false,
+            is_in_pieces: false,
             domains,
         };
         (0..machines).for_each(|number| world.connect(number));
@@ -85,8 +85,8 @@ impl World {
 
     pub fn begin(&mut self, fields: &[u32]) {
         let Some(mut copysets) = self.inventory.copysets(self.now_ms) else { return };
-        if self.is_striped {
-            copysets.stripe();
+        if self.is_in_pieces {
+            copysets.cut(large_state());
         }
         self.inventory.spread(&mut copysets, |_| 60);
         fields.iter().for_each(|&field| self.manifest.mark_written(FieldId(field)));
@@ -94,11 +94,14 @@ impl World {
         let ranks = names.iter().map(|name| (name, owned_by(number(name))));
         let (checkpoint, writes) = self.manifest.begin(&copysets, ranks, 0);
         for write in writes.into_iter().flatten() {
-            for (shard, &field) in
-                write.shards.iter().flat_map(|it| std::iter::repeat(it).zip(&write.fields))
-            {
-                let pack = PackId { job: self.manifest.job(), checkpoint, shard: shard.id, field };
-                self.unsent.extend(shard.holders.iter().map(|holder| (holder.port(), pack)));
+            for shard in &write.shards {
+                // The shards take turns among the sets.
+                let set = write.sets[shard.id.index() % write.sets.len()];
+                for &field in &shard.fields {
+                    let pack = PackId { job: JOB, checkpoint, shard: shard.id, field };
+                    let holders = write.stores.iter().enumerate().filter(|it| set & 1 << it.0 != 0);
+                    self.unsent.extend(holders.map(|(_, store)| (store.port(), pack)));
+                }
             }
         }
     }

@@ -218,16 +218,21 @@ impl World {
     }
 
     fn store(&mut self, writer: usize, assignment: Assignment, write: &ShardWrite) {
-        let mut holders = write.shards.iter().flat_map(|shard| &shard.holders).peekable();
-        if holders.peek().is_some() && !holders.any(|&store| self.reaches(writer, store)) {
+        let stores = Vec::from_iter(write.stores.iter().enumerate());
+        let reached =
+            stores.iter().filter(|it| self.reaches(writer, *it.1)).map(|it| 1 << it.0).sum::<u32>();
+        if reached == 0 {
             let fault = WorkerFault::NotSaved(write.checkpoint, "refused".into());
             return self.worker_says(writer, FromWorker::WorkerFault(assignment, fault));
         }
+        let holders =
+            write.sets.iter().rev().map(|set| set & reached).max_by_key(|it| it.count_ones());
+        let holders = holders.unwrap();
         let (job, machines) = (assignment.job, 0..self.machines.len());
         for (machine, shard) in machines.flat_map(|it| std::iter::repeat(it).zip(&write.shards)) {
             let store = fixtures::address(machine as u32, 0);
-            let is_holder = shard.holders.contains(&store) && self.reaches(writer, store);
-            for &field in write.fields.iter().filter(|_| is_holder) {
+            let is_holder = stores.iter().any(|it| *it.1 == store && holders & 1 << it.0 != 0);
+            for &field in shard.fields.iter().filter(|_| is_holder) {
                 let pack = PackId { job, checkpoint: write.checkpoint, shard: shard.id, field };
                 self.store_pack(machine, pack);
             }

@@ -7,7 +7,7 @@ mod reports;
 
 pub use orders::{
     Entry, GhostZones, Grant, Instance, Join, Lease, Order, PackRead, Patch, Plan, Secured, Shard,
-    ShardWrite, ToWorker,
+    ShardWrite, StoreSet, ToWorker,
 };
 pub use reports::{
     Cause, FromWorker, Hello, KernelHistory, Loads, PartitionLoad, ProbeReply, Report, RunningTask,

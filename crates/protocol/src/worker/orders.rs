@@ -252,8 +252,9 @@ pub struct Patch {
     pub refresh: Vec<Halos>,
 }
 
-/// A worker's part in a checkpoint. For each shard, it sends one pack of each field to every holder.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A worker's part in a checkpoint. It makes a pack of each field of each shard, and has that stored on
+/// one of the `sets`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardWrite {
     /// The checkpoint.
     pub checkpoint: CheckpointId,
@@ -263,15 +264,33 @@ pub struct ShardWrite {
     pub fields: Vec<FieldId>,
     /// The writing is spread over at most this time, so that it disturbs halos little.
     pub deadline_ms: u32,
+    /// The stores that it may write to.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub stores: Vec<SocketAddr>,
+    /// Whether the first of them is on the worker's machine.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub is_first_store_own: bool,
+    /// The sets of them that may hold a pack.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub sets: Vec<StoreSet>,
+    /// Into about how many pieces it gathers the packs.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub pieces: u32,
 }
+
+/// Some of a [`ShardWrite`]'s stores, with a bit for each.
+pub type StoreSet = u32;
 
 /// Some of a worker's partitions, which are saved together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shard {
-    /// Its number in the checkpoint.
+    /// Its number among the shards of its fields.
     pub id: ShardId,
     /// It has those of the worker's partitions that lie in this range.
     pub partitions: RangeInclusive<PartitionId>,
-    /// The stores to write to.
+    /// Nothing reads this. It is kept because stored logs hold it.
     pub holders: Vec<SocketAddr>,
+    /// The fields that are divided like this.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub fields: Vec<FieldId>,
 }

@@ -3,6 +3,7 @@
 use stencil_checkpoint::MemoryDisk;
 use stencil_protocol::MachineName;
 
+use super::saving::Devices;
 use crate::{Host, World};
 
 pub(crate) struct Machine {
@@ -13,6 +14,7 @@ pub(crate) struct Machine {
     pub cores: u32,
     /// How many times longer than usual its tasks take, because other programs use its CPUs.
     pub slowness: u64,
+    pub devices: Devices,
     /// Whether it loses power in the middle of storing its next pack.
     pub is_rigged: bool,
     /// Whether it is never coming back.
@@ -46,6 +48,7 @@ impl World {
             workers,
             cores: self.dice.within(1..=self.setup.cores_max.into()) as u32,
             slowness: 1,
+            devices: Devices::default(),
             is_rigged: false,
             is_scrapped: false,
         };

@@ -4,6 +4,7 @@ mod controller;
 mod log;
 mod machine;
 mod node;
+pub(crate) mod saving;
 mod store;
 mod worker;
 

@@ -4,16 +4,14 @@ use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use stencil_checkpoint::{MemoryDisk, Store, StoreError, pack, part_of};
+use stencil_checkpoint::{MemoryDisk, Store, StoreError, pack};
 use stencil_model::{Buffer, FieldId, PartitionId};
 use stencil_protocol::node::{StoreRequest, StoreRequestId};
-use stencil_protocol::worker::{PackRead, Shard, ShardWrite};
+use stencil_protocol::worker::PackRead;
 use stencil_protocol::{Assignment, CheckpointId, PackId};
-use stencil_worker::ShardData;
 
-use crate::{Host, MS, Micros, Pid, SECOND, World};
+use crate::{Host, Micros, Pid, SECOND, World};
 
-const WRITE_TIMEOUT: Micros = 8 * SECOND;
 const READ_TIMEOUT: [Micros; 2] = [2 * SECOND, 15 * SECOND];
 
 /// A transfer goes on while a clone of this is held by its worker.
@@ -24,60 +22,6 @@ type Answer<T> = Rc<Cell<Option<Done<T>>>>;
 type Restored = Vec<(PartitionId, FieldId, Buffer)>;
 
 impl World {
-    pub(super) fn save_shard(
-        &mut self,
-        pid: Pid,
-        assignment: Assignment,
-        write: &ShardWrite,
-        data: ShardData,
-    ) -> Wanted {
-        let wanted = Wanted::default();
-        for shard in &write.shards {
-            self.send_shard(pid, assignment, write, shard, part_of(shard, &data), &wanted);
-        }
-        wanted
-    }
-
-    fn send_shard(
-        &mut self,
-        pid: Pid,
-        assignment: Assignment,
-        write: &ShardWrite,
-        shard: &Shard,
-        data: ShardData,
-        wanted: &Wanted,
-    ) {
-        let (job, checkpoint) = (assignment.job, write.checkpoint);
-        let id = |field| PackId { job, checkpoint, shard: shard.id, field };
-        self.audit.note_shard(data.iter().map(|&(field, _)| id(field)));
-        // The buffers are shared with the engine, and are read only when their time comes.
-        let data: Rc<Vec<_>> = Rc::new(data.into_iter().map(|(f, parts)| (id(f), parts)).collect());
-        let failures_left = Rc::new(Cell::new(shard.holders.len()));
-        for &holder in &shard.holders {
-            let (data, failures_left) = (data.clone(), failures_left.clone());
-            let (asked, answered) = (Rc::downgrade(wanted), Rc::downgrade(wanted));
-            let put = move |world: &mut Self, node| {
-                asked.upgrade()?;
-                let mut packs =
-                    data.iter().map(|(id, parts)| (*id, pack::encode(*id, parts.clone())));
-                packs.all(|(id, bytes)| world.store_pack(node, id, &bytes, false)).then_some(())
-            };
-            let done = move |world: &mut Self, stored: Option<()>| {
-                failures_left.set(failures_left.get() - usize::from(stored.is_none()));
-                if failures_left.get() == 0 && answered.upgrade().is_some() {
-                    let why = "no store took it".to_owned();
-                    world.tell_worker(pid, |engine| {
-                        engine.on_not_saved(assignment, checkpoint, why)
-                    });
-                }
-            };
-            let pace = self.dice.within(0..=u64::from(write.deadline_ms) * MS);
-            self.later(pid, pace, move |world| {
-                world.call_store(pid, holder, WRITE_TIMEOUT, put, done)
-            });
-        }
-    }
-
     pub(super) fn restore_packs(
         &mut self,
         pid: Pid,
@@ -187,7 +131,13 @@ impl World {
         });
     }
 
-    fn store_pack(&mut self, node: Pid, pack: PackId, bytes: &[u8], is_repair: bool) -> bool {
+    pub(super) fn store_pack(
+        &mut self,
+        node: Pid,
+        pack: PackId,
+        bytes: &[u8],
+        is_repair: bool,
+    ) -> bool {
         let put = |store: &Store<MemoryDisk>| {
             let mut writer = if is_repair { store.write_repair(pack) } else { store.write(pack) }?;
             writer.append(bytes)?;
@@ -219,7 +169,7 @@ impl World {
 
     /// Has the node at `address` do something, and gives the caller its answer, unless that takes
     /// longer than `timeout`. The node may still do it after the caller has given up.
-    fn call_store<T: 'static>(
+    pub(super) fn call_store<T: 'static>(
         &mut self,
         pid: Pid,
         address: SocketAddr,

@@ -31,7 +31,7 @@ pub(crate) struct WorkerProcess {
     /// A link that breaks stays broken until the assignment is given up.
     links: BTreeMap<SocketAddr, ConnectionId>,
     stalls: StallMeter,
-    save: Option<Wanted>,
+    save: Option<std::rc::Rc<std::cell::RefCell<super::saving::Saving>>>,
     restore: Option<Wanted>,
     /// How many tasks each kernel has begun in each partition, since it last joined a job.
     tasks_begun: BTreeMap<(KernelId, PartitionId), u32>,
@@ -372,7 +372,7 @@ impl World {
             Action::Trim(_) => {}
             Action::Prefault(work) => work.run(),
             Action::Save { assignment, write, data } => {
-                self.worker(pid).save = Some(self.save_shard(pid, assignment, &write, data));
+                self.worker(pid).save = Some(self.save_shard(pid, assignment, write, &data));
             }
             Action::Restore(assignment, reads) => {
                 self.count("a worker reads a checkpoint");

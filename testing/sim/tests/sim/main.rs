@@ -13,6 +13,7 @@ mod losses;
 mod moves;
 mod open_waits;
 mod other_logs;
+mod pieces;
 mod regressions;
 mod restarts;
 mod scenarios;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use stencil_sim::{
     BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GHOST_ZONE_SEEDS, GRAY_SEEDS,
-    LAYOUT_SEEDS, LONE_LOSS_SEEDS, START_AGAIN_SEEDS, Setup, ZONE_SEEDS, run, sweep,
+    LAYOUT_SEEDS, LONE_LOSS_SEEDS, PIECE_SEEDS, START_AGAIN_SEEDS, Setup, ZONE_SEEDS, run, sweep,
 };
 
 /// Rare paths, and how often the seeds must reach each: about a third of what they do.
@@ -192,4 +192,19 @@ fn jobs_that_cannot_save_and_are_always_patched_come_to_rest() {
 #[ignore = "a known issue, which testing/known_issues runs"]
 fn a_job_goes_on_if_a_worker_stops_before_a_block_that_was_recalled() {
     check_seeds(301_002_208..301_002_209, &[]);
+}
+
+#[test]
+fn saves_in_pieces_keep_every_promise() {
+    let paths = [
+        ("a worker saves in pieces", 3_000),
+        ("a store passes a piece on", 1_000),
+        ("a store refuses a piece", 100),
+        ("a rollback to a checkpoint", 50),
+        ("a copy is rebuilt", 100),
+        ("fault: power is lost in the middle of a write", 5),
+    ];
+    for first in [PIECE_SEEDS.start, ZONE_SEEDS.end] {
+        check_seeds(first..first + 200, &paths);
+    }
 }

@@ -14,8 +14,9 @@ pub(super) mod record;
 use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_checkpoint::{
-    COPIES, Copysets, Demand, Inventory, Load, Safety, Schedule, binding_cap_ms,
+    COPIES, Copysets, Cuts, Demand, Inventory, Load, Safety, Schedule, binding_cap_ms,
 };
+use stencil_model::FieldId;
 use stencil_protocol::{CheckpointId, ConfirmationId, MachineName, PackId};
 
 use self::cap::LostWorkCap;
@@ -493,11 +494,8 @@ impl Checkpointer {
         if let Some(mut copysets) = copysets {
             let bytes = bytes_by_machine(job, ranks);
             let state_bytes = |machine: &MachineName| bytes.get(machine).copied().unwrap_or(0);
-            copysets.balance(state_bytes);
+            copysets.cut(cuts(job, ranks));
             let deadline_ms = schedule.begin_for(now.ms, demand);
-            if schedule.needs_stripes(deadline_ms) {
-                copysets.stripe();
-            }
             inventory.spread(&mut copysets, state_bytes);
             self.is_for_files = demand.is_for_files;
             // If part of the saved checkpoint is lost, this one inherits nothing.
@@ -553,6 +551,23 @@ fn may_rest_on_one_machine(job: &Job, demand: Demand) -> bool {
     demand.is_for_files
         || !job.checkpoints.has_replicated()
         || (demand.is_saved_lost && job.checkpoints.is_provisional())
+}
+
+/// How to cut the workers' states, going by the fullest. What its other fields leave is taken to be
+/// shared evenly by its lists.
+fn cuts(job: &Job, ranks: &Ranks) -> Cuts {
+    let fullest =
+        job.allocation.staying().map(|(rank, _)| (ranks.state_bytes_of(rank), rank)).max();
+    let Some((bytes, rank)) = fullest else { return Cuts::default() };
+    let (schema, partitions) = (job.run.structure.schema(), job.placement.partitions(rank));
+    let size = |field| {
+        partitions.iter().map(|&it| schema.stored_bytes(field, it).map(|it| it as u64)).sum()
+    };
+    let fields = (0..schema.fields.len() as u32).map(FieldId);
+    let sizes: Vec<(_, Option<u64>)> = fields.map(|field| (field, size(field))).collect();
+    let lists = sizes.iter().filter(|it| it.1.is_none()).count().max(1) as u64;
+    let list_bytes = bytes.saturating_sub(sizes.iter().filter_map(|it| it.1).sum()) / lists;
+    Cuts::new(bytes, &Vec::from_iter(sizes.iter().map(|&(id, it)| (id, it.unwrap_or(list_bytes)))))
 }
 
 /// The size of the job's state on each of its machines, as their workers last reported it.

@@ -1,0 +1,48 @@
+//! Whether a store takes a piece that it is offered.
+
+use serde::{Deserialize, Serialize};
+use stencil_protocol::PackId;
+
+use super::Store;
+use super::writer::reserve_bytes;
+use crate::{Claim, Disk, Outcome};
+
+/// A piece that a store is asked to keep.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    /// Its packs, which are of one checkpoint.
+    pub packs: Vec<PackId>,
+    /// About their size.
+    pub bytes: u64,
+    /// How much it is needed here.
+    pub claim: Claim,
+}
+
+/// A store's answer to an [`Offer`]. An error is its refusal.
+pub type Admission = Result<(), Outcome>;
+
+impl<D: Disk> Store<D> {
+    /// Answers an offer, on a machine that has `backlog` bytes of its own left to send, and `arriving`
+    /// bytes on their way in. It costs O(packs).
+    pub fn admit(&self, offer: &Offer, backlog: u64, arriving: u64) -> Admission {
+        if backlog > offer.claim.backlog_max {
+            return Err(Outcome::Busy);
+        }
+        let first = offer.packs.first().filter(|_| !offer.claim.is_last_resort);
+        let Some((first, (free, total))) = first.and_then(|it| Some((it, self.disk.space()?)))
+        else {
+            return Ok(());
+        };
+        // The job's other packs make room for the next checkpoint, which is taken to be as large.
+        let (mut room, mut share) = (free, arriving.saturating_add(offer.bytes));
+        for (pack, bytes) in self.packs().into_iter().filter(|it| it.0.job == first.job) {
+            room += bytes;
+            share =
+                share.saturating_add(if pack.checkpoint == first.checkpoint { bytes } else { 0 });
+        }
+        let fits = |bytes: u64, room: u64| bytes <= room.saturating_sub(reserve_bytes(total));
+        let has_room =
+            fits(arriving.saturating_add(offer.bytes), free) && fits(share.saturating_mul(2), room);
+        has_room.then_some(()).ok_or(Outcome::Crowded)
+    }
+}

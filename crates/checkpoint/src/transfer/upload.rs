@@ -1,0 +1,47 @@
+//! A piece on its way to one store, from a worker or from a store that passes it on.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use stencil_net::{Access, BULK_FRAME_BYTES, BulkKey, BulkSender, CONNECT_TIMEOUT, Connection};
+
+use super::{Admission, Offer, Outcome, Request, Verdict, ask, within};
+use crate::StoreError;
+
+/// How long a store may take to answer an offer.
+pub(super) const DIAL_MAX: Duration = CONNECT_TIMEOUT;
+/// How long it may take to sync, or to make room for a chunk, on a disk that many writers share.
+pub(super) const SYNC_MAX: Duration = Duration::from_secs(300);
+
+pub(super) struct Upload {
+    connection: Connection,
+    frames: BulkSender,
+}
+
+impl Upload {
+    /// Makes the offer. The inner error is the store's refusal.
+    pub async fn begin(
+        access: &Access,
+        store: SocketAddr,
+        offer: Offer,
+    ) -> Result<Result<Self, Outcome>, StoreError> {
+        let key = BulkKey::random()?;
+        let mut connection = ask(access, store, &Request::Put(offer), &key, DIAL_MAX).await?;
+        let admission: Admission = within(DIAL_MAX, connection.recv()).await?;
+        Ok(admission.map(|()| Self { connection, frames: BulkSender::new(key) }))
+    }
+
+    /// Sends the next bytes of a pack.
+    pub async fn send(&mut self, chunk: &[u8]) -> Result<(), StoreError> {
+        for part in chunk.chunks(BULK_FRAME_BYTES) {
+            within(SYNC_MAX, self.frames.seal(part).send(&mut self.connection)).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until the store has synced all the packs.
+    pub async fn finish(mut self) -> Result<Outcome, StoreError> {
+        let verdict: Verdict = within(SYNC_MAX, self.connection.recv()).await?;
+        Ok(verdict.map_or_else(Outcome::Failed, |()| Outcome::Stored))
+    }
+}

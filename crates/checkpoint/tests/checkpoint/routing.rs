@@ -1,0 +1,134 @@
+//! Where a worker's pieces go, and which of them a store takes.
+
+use proptest::prelude::*;
+use stencil_checkpoint::{Copysets, Manifest, Outcome, Router, Transfer};
+use stencil_model::{FieldId, PartitionId};
+use stencil_protocol::worker::ShardWrite;
+
+use crate::{JOB, address, large_state, machine};
+
+const PIECES: usize = 12;
+
+/// The order of a worker with a large state, on a ring of so many machines.
+fn order(machines: u16) -> ShardWrite {
+    let mut sets = Copysets::new((0..machines).map(|it| (machine(it), address(it)))).unwrap();
+    sets.cut(large_state());
+    let mut manifest = Manifest::new(JOB, 0);
+    manifest.mark_written(FieldId(0));
+    manifest.begin(&sets, [(&machine(0), [PartitionId(0)])], 0).1.remove(0).unwrap()
+}
+
+/// Runs a save in which `answer` gives each transfer's time and outcome. Returns when it ended, and the
+/// transfers that made a copy.
+fn save(
+    write: &ShardWrite,
+    mut answer: impl FnMut(Transfer) -> (u64, Outcome),
+) -> (u64, Vec<Transfer>) {
+    let mut router = Router::new(write, [1000; PIECES], 0);
+    let (mut now_ms, mut running, mut stored) = (0, Vec::new(), Vec::new());
+    while !router.is_over() {
+        while let Some(transfer) = router.next(now_ms) {
+            assert!(!router.is_done(transfer.piece));
+            let is_held = |from| {
+                stored.iter().any(|it: &Transfer| (it.piece, it.to) == (transfer.piece, from))
+            };
+            assert!(transfer.from.is_none_or(is_held));
+            let (time_ms, outcome) = answer(transfer);
+            running.push((now_ms + time_ms, transfer, outcome));
+        }
+        now_ms = running
+            .iter()
+            .map(|it| it.0)
+            .chain(router.wake_at_ms(now_ms))
+            .min()
+            .expect("it is stuck");
+        assert!(now_ms < 100_000_000, "it goes on for ever");
+        for (_, transfer, outcome) in running.extract_if(.., |it| it.0 == now_ms) {
+            stored.extend((outcome == Outcome::Stored).then_some(transfer));
+            router.on_outcome(transfer, &outcome, now_ms);
+        }
+        running.retain(|it| !router.is_done(it.1.piece));
+    }
+    (now_ms, stored)
+}
+
+fn holders(stored: &[Transfer], piece: usize) -> u32 {
+    stored.iter().filter(|it| it.piece == piece).fold(0, |all, it| all | 1 << it.to)
+}
+
+#[test]
+fn among_equal_stores_each_piece_has_three_copies_and_one_is_at_home() {
+    for machines in [3, 4, 7, 100] {
+        let (_, stored) = save(&order(machines), |it| match it.from {
+            None => (100, Outcome::Stored),
+            Some(_) => (1, Outcome::SourceBusy),
+        });
+        assert_eq!(stored.len(), 3 * PIECES);
+        assert!((0..PIECES).all(|piece| holders(&stored, piece) & 1 == 1));
+    }
+}
+
+#[test]
+fn a_worker_with_a_slow_link_sends_little_more_than_its_state() {
+    let is_over_link = |it: &Transfer| it.from.is_none() && it.to != 0;
+    let (_, stored) =
+        save(&order(9), |it| (if is_over_link(&it) { 1000 } else { 100 }, Outcome::Stored));
+    assert!(stored.iter().filter(|it| is_over_link(it)).count() <= PIECES + 2);
+}
+
+#[test]
+fn no_hung_store_delays_a_save_much_even_the_workers_own() {
+    let (usual_ms, _) = save(&order(9), |_| (1000, Outcome::Stored));
+    for hung in 0..7 {
+        let (time_ms, _) =
+            save(&order(9), |it| (if it.to == hung { 1 << 24 } else { 1000 }, Outcome::Stored));
+        assert!(time_ms <= 2 * usual_ms, "{time_ms} ms against {usual_ms}, with store {hung}");
+    }
+}
+
+#[test]
+fn a_crowded_store_gets_pieces_only_if_no_other_would_do() {
+    for (crowded, expected) in [(0b1, 0), (0b100, 0), (0b11100, PIECES)] {
+        let is_crowded = |it: &Transfer| crowded & 1 << it.to != 0;
+        let (_, stored) = save(&order(5), |it| match is_crowded(&it) && !it.claim.is_last_resort {
+            true => (1, Outcome::Crowded),
+            false => (100, Outcome::Stored),
+        });
+        assert_eq!(stored.iter().filter(|it| is_crowded(it)).count(), expected);
+    }
+}
+
+#[test]
+fn stores_that_stay_far_behind_are_used_in_the_end() {
+    let (_, stored) = save(&order(9), |it| match it.claim.backlog_max < 1 << 40 {
+        true => (1, Outcome::Busy),
+        false => (100, Outcome::Stored),
+    });
+    assert!(stored.len() >= 3 * PIECES);
+}
+
+proptest! {
+    #[test]
+    fn each_piece_ends_on_an_allowed_set_or_on_all_the_stores_that_work(
+        machines in 3..12_u16,
+        broken in prop_oneof![Just(0), 0..128_u32],
+        draws in prop::collection::vec((1..3000_u64, 0..8_u8), 50),
+    ) {
+        let (write, mut draws) = (order(machines), draws.into_iter().chain([(1, 7)]).cycle());
+        let (_, stored) = save(&write, |it| match draws.next().unwrap() {
+            (ms, _) if broken & 1 << it.to != 0 => (ms, Outcome::Failed(String::new())),
+            (ms, 0) => (ms, Outcome::Busy),
+            (ms, 1) if !it.claim.is_last_resort => (ms, Outcome::Crowded),
+            (ms, 2) if it.from.is_some() => (ms, Outcome::SourceBusy),
+            (ms, 3) if it.from.is_some() => (ms, Outcome::Failed(String::new())),
+            (ms, _) => (ms, Outcome::Stored),
+        });
+        let working = ((1_u32 << write.stores.len()) - 1) & !broken;
+        for holders in (0..PIECES).map(|piece| holders(&stored, piece)) {
+            match write.sets.iter().any(|set| set & broken == 0) {
+                true => prop_assert!(write.sets.iter().any(|set| set & !holders == 0)),
+                false => prop_assert!(holders.count_ones() >= working.count_ones().min(3)),
+            }
+        }
+    }
+}
