@@ -6,19 +6,19 @@ use crate::*;
 
 const MACHINES: u32 = 12;
 /// With these, a save takes some seconds.
-const SOUND: Rates = Rates { link: 12 * SECOND, disk: 3 * SECOND };
+const SOUND: Rates = Rates { link: 24 * SECOND, disk: 6 * SECOND };
 
 /// How long the second save takes, in ms, if every sixth machine has these rates.
 fn save_ms(seed: u64, slow: Rates) -> u64 {
     let setup =
-        Setup { reported_state_bytes: Some(2 << 30), task_time: 50 * MS, ..setup(seed, MACHINES) };
+        Setup { reported_state_bytes: Some(2 << 30), task_time: 10 * MS, ..setup(seed, MACHINES) };
     let mut world = World::new(setup);
     world.run_for(2 * SECOND);
     for (nth, host) in world.machine_hosts().into_iter().enumerate() {
         world.set_rates(host, if nth % 6 == 0 { slow } else { SOUND });
     }
     let spec = JobSpec { checkpoint_every_ms: Some(1), ..spec(NAME) };
-    world.add_job(spec, ring(20 * MACHINES, 200), false);
+    world.add_job(spec, ring(20 * MACHINES, 1000), false);
     let saves = [(); 3].map(|()| wait_for_event(&mut world, is_saved).time_ms);
     saves[2] - saves[1]
 }

@@ -34,8 +34,9 @@ pub struct Headroom {
 enum Pause {
     /// A checkpoint is on the tape, of which this many bytes must not be copied.
     Gathering(usize),
-    /// The save still holds these buffers. It `began` at one time, and last `sent` one at another.
-    Sending { held: Vec<Weak<Buffer>>, began: Duration, sent: Duration },
+    /// The save still holds these buffers, of these sizes, and must release `excess` more bytes. It
+    /// `began` at one time, and last `sent` one at another.
+    Sending { held: Vec<(Weak<Buffer>, usize)>, excess: usize, began: Duration, sent: Duration },
 }
 
 impl Headroom {
@@ -69,31 +70,26 @@ impl Headroom {
         self.pause = is_due.then_some(Pause::Gathering(excess));
     }
 
-    /// That checkpoint is about to be sent, in the order of `data`.
+    /// That checkpoint is about to be sent, in any order.
     pub fn on_save(&mut self, data: &ShardData) {
-        let Some(Pause::Gathering(mut excess)) = self.pause else { return };
-        let first = data.iter().flat_map(|(_, pieces)| pieces).map_while(|(_, buffer)| {
-            let is_needed = excess > 0;
-            excess = excess.saturating_sub(buffer.len());
-            is_needed.then(|| Arc::downgrade(buffer))
-        });
-        let now = (self.clock)();
-        self.pause = Some(Pause::Sending { held: first.collect(), began: now, sent: now });
+        let Some(Pause::Gathering(excess)) = self.pause else { return };
+        let buffers = data.iter().flat_map(|(_, pieces)| pieces);
+        let (held, now) = (buffers.map(|(_, it)| (Arc::downgrade(it), it.len())), (self.clock)());
+        self.pause = Some(Pause::Sending { held: held.collect(), excess, began: now, sent: now });
     }
 
     /// Ends a pause that has served its purpose, or whose save is too slow.
     pub fn review(&mut self) {
-        let Some(Pause::Sending { held, began, sent }) = &mut self.pause else { return };
-        let (before, now) = (held.len(), (self.clock)());
+        let Some(Pause::Sending { held, excess, began, sent }) = &mut self.pause else { return };
+        let now = (self.clock)();
         let is_in_vain = now >= *began + PAUSE_MAX || now >= *sent + STALL_MAX;
-        held.retain(|buffer| buffer.strong_count() > 1);
-        if held.len() < before {
-            *sent = now;
+        for (_, bytes) in held.extract_if(.., |it| it.0.strong_count() <= 1) {
+            (*excess, *sent) = (excess.saturating_sub(bytes), now);
         }
         if is_in_vain {
             self.rests_until = now + REST;
         }
-        if held.is_empty() || is_in_vain {
+        if held.is_empty() || *excess == 0 || is_in_vain {
             self.pause = None;
         }
     }
@@ -115,7 +111,7 @@ mod tests {
 
     use super::*;
 
-    /// A pause for the first four of five buffers, with the seconds that its clock shows.
+    /// A pause for four of five buffers, with the seconds that its clock shows.
     fn paused() -> (Headroom, ShardData, [Arc<Buffer>; 5], Arc<AtomicU64>) {
         let seconds = Arc::new(AtomicU64::new(0));
         let shown = seconds.clone();
@@ -144,6 +140,14 @@ mod tests {
     #[test]
     fn a_pause_lasts_until_the_excess_is_sent() {
         assert_eq!(send(2), (4, true));
+    }
+
+    #[test]
+    fn any_buffers_count_towards_the_excess() {
+        let (mut headroom, mut data, _own, _) = paused();
+        data[0].1.truncate(1);
+        headroom.review();
+        assert!(!headroom.is_paused());
     }
 
     #[test]
