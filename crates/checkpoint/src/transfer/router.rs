@@ -12,7 +12,7 @@ use stencil_protocol::worker::{ShardWrite, StoreSet};
 use crate::COPIES;
 
 /// How many pieces are on their way at once, in each lane.
-const LANES: [(Lane, usize); 3] = [(Lane::Own, 3), (Lane::PassedOn, 4), (Lane::Direct, 4)];
+const LANES: [(Lane, usize); 3] = [(Lane::Own, 3), (Lane::PassedOn, 6), (Lane::Direct, 6)];
 /// A store takes pieces from a worker that is ahead of its own by at most this many.
 const LEEWAY_PIECES: u64 = 2;
 /// While nothing is sent, that leeway doubles this often, since the others may be stuck.
