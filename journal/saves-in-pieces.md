@@ -1,0 +1,52 @@
+# Saves in pieces
+
+## The problem
+
+On 250 machines, saves took 78% of the main job's time. Half of the machines had finished after 34 to 40 s, and the acknowledgement came after 111 to 178 s
+([the table](where-the-time-goes.md)). Every machine sent a fixed third of its state to each of three fixed pairs, in step, so a save lasted as long as the worst link or disk needed for a full share.
+The last commit with those stripes, and with the ring's balancing, is 82057b98. A bare prototype with no cipher, local copy or syncs was 2.2 times as fast when fast machines took pieces from slow ones.
+
+## The design
+
+- **The leader allows sets, and the worker chooses among them.** An order names seven stores and up to 27 sets of three, as bit masks. The leader has already left out the sets that one zone or a preemption would take, so the worker knows nothing of zones.
+- **The worker's router makes every choice** (`transfer/router.rs`), also of which store passes a piece on. In the prototype the first holder chose. With one place that knows every copy of a piece, a late or failed copy is replaced in one step,
+  stores keep no duties that a crash could lose, and the simulator runs the same code.
+- **Nothing that decides safety changed.** The leader still counts only what stores report, has each copy read, and takes the confirmation. It merely makes no repairs of a save in pieces while new copies keep arriving, and blames no store for a piece that went elsewhere.
+- **A piece is whole packs,** so the format on disk is unchanged, and a piece of the main job is one tile. That is what a move needs, if a holder is to become the next owner.
+- **Only large fields are cut.** Cutting every field by tiles would give a model with 40 fields 800 packs a worker. Each field gets shards in proportion to its size, and small packs travel together.
+- **The number of pieces is the square root of the state over 2 MiB.** With pieces of a fixed 2 MiB, a state of 64 MiB would pay for 96 connections and 192 syncs. That was reasoned, not measured.
+
+## What each rule gains
+
+These come from a throwaway fluid model that ran the production router: 32 machines with 20 pieces of 125 MB, rates drawn from those measured during real saves (60 to 400 MB/s, median 245), shared fairly among transfers.
+Each figure is the mean of six draws. The bound is the larger of the mean rate's time and the slowest machine's time for its own state once.
+
+| Seconds for a save | One rate for both directions | The same, with uneven states | A rate for each direction |
+|---|---|---|---|
+| The bound | 22.3 | 22.4 | 35 |
+| **As built** | **29.4** | **30.5** | **38.4** |
+| Without passing on | 41.3 | 42.3 | 70.1 |
+| Without refusals | 33.6 | 35.7 | 38.7 |
+| Without second tries of late copies | 29.9 | 30.7 | 38.2 |
+| With four transfers at once, not six | 29.7 | 32.0 | 37.7 |
+| With two | 34.4 | 38.3 | 41.5 |
+| Comparing time left, not bytes left (not built) | 28.1 | 29.5 | 36.6 |
+| With pieces a quarter as large (not built) | 26.6 | 27.9 | 36.1 |
+
+Passing on is most of the gain. Second tries gain nothing among links that are merely uneven; they are for a slow or hung disk. Among equal machines a save takes 1.01 times the bound, and 1% more bytes are sent.
+
+MEASURED
+
+## Wrong guesses
+
+- **A slow worker sent its last third copies itself.** Its own link was free at the end, and was asked first. Now stores are asked first, and a worker that is being helped keeps its link for pieces that nobody else has.
+- **Counting the local copy in the backlog** would have made machines with fast disks seem ahead, and be refused by all. Only bytes for other machines count.
+- **The pause for halos' memory waited for particular buffers,** which pieces may send last. It now counts any that are released.
+
+## What is left
+
+- **A slow link must carry its own state once.** At 60 MB/s that is 40 s. Only giving that machine fewer tiles, or fewer bytes, helps.
+- **Files and syncs still grow with fields,** since a pack has one field. The remedy is a pack with all the fields of a piece. Fields would be bundled by when they were last written, so that a bundle is inherited whole or not at all.
+- **The manifest names the seven stores that a pack could go to,** not the three that it went to. A new leader that must wait for a lost pack therefore names up to seven machines.
+- **A save beside the job still follows a clock,** and passes nothing on before its deadline. Packs whose reading is 30 s old are still read again at the end.
+- **Nothing names a slow disk** that saves go round.
