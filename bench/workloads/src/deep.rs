@@ -8,6 +8,8 @@ use crate::mix::MULTIPLIER;
 pub const STAGES: u64 = 4;
 /// The deep state is rewritten once in this many steps: within a minute, at up to 60 ms a step.
 const SWEEP_STEPS: u64 = 1000;
+/// Tasks that are this many turns apart rewrite the same window.
+pub const SWEEP_TURNS: u64 = SWEEP_STEPS * STAGES;
 
 /// How many words a deep state of this size has.
 pub fn words_in(mib: f64) -> u64 {
@@ -16,9 +18,8 @@ pub fn words_in(mib: f64) -> u64 {
 
 /// The part of a deep state of `len` words that a partition's task number `turn` rewrites.
 pub fn window(len: usize, turn: u64) -> Range<usize> {
-    let turns = SWEEP_STEPS * STAGES;
-    let edge = |turn| (len as u64 * turn / turns) as usize;
-    edge(turn % turns)..edge(turn % turns + 1)
+    let edge = |turn| (len as u64 * turn / SWEEP_TURNS) as usize;
+    edge(turn % SWEEP_TURNS)..edge(turn % SWEEP_TURNS + 1)
 }
 
 pub fn stir(words: &mut [u64], inputs: u64) {

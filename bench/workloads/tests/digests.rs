@@ -82,6 +82,19 @@ fn ocean_does_not_depend_on_timing() {
 }
 
 #[test]
+fn the_compact_ocean_has_the_same_digest() {
+    // The state is rewritten once in 1,000 steps, so these end before, at and after a sweep.
+    for (steps, state_mib) in [(0, 0.1), (20, 0.0), (20, 0.1), (1000, 0.01), (2010, 0.1)] {
+        let digest = |is_compact| {
+            let mut ocean = Ocean::new(Size { x: 3, y: 2 }, 1);
+            (ocean.state_mib, ocean.is_compact) = (state_mib, is_compact);
+            Bench::new(ocean, steps).reference().unwrap().digest
+        };
+        assert_eq!(digest(true), digest(false), "{state_mib} MiB for {steps} steps");
+    }
+}
+
+#[test]
 fn one_stale_halo_on_any_side_changes_the_ocean() {
     let (ocean, grid) = (ocean(|_| {}), Grid::new(&[SIZE.y, SIZE.x]));
     for (side, step) in grid.sides().zip([0, 7, 19, 19]) {

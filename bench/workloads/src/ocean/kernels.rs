@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use stencil_client::model::{Registry, Task};
+use stencil_client::model::{PartitionId, Registry, Task};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::cost::{HotSpots, Weather};
@@ -53,22 +53,41 @@ pub fn register(registry: &mut Registry) {
 
 fn start(config: &Config, task: &mut Task<'_>) {
     for (field, buffer) in (0..).zip(&mut *task.writes) {
-        let first = hash(&[config.seed, task.partition.0.into(), field]);
-        for (index, word) in (0..).zip(buffer.as_mut_slice::<u64>()) {
-            *word = splitmix64(first.wrapping_add(index));
-        }
+        fill(buffer.as_mut_slice(), config, task.partition, field, 0);
+    }
+}
+
+/// Gives `words` the first values of a partition's `field`, from its word number `offset` on.
+pub fn fill(words: &mut [u64], config: &Config, partition: PartitionId, field: u64, offset: u64) {
+    let first = hash(&[config.seed, partition.0.into(), field]);
+    for (index, word) in (offset..).zip(words) {
+        *word = splitmix64(first.wrapping_add(index));
     }
 }
 
 fn stage(config: &Config, task: &mut Task<'_>) {
+    let window = window(task.writes[1].as_slice::<u64>().len(), turn(task));
+    let inputs = hash_inputs(task, &task.writes[1].as_slice()[window.clone()]);
+    stir(&mut task.writes[1].as_mut_slice()[window], inputs);
+    finish_stage(config, task, inputs);
+}
+
+/// How many stages came before this one.
+pub fn turn(task: &Task<'_>) -> u64 {
+    task.iteration.0 * STAGES + task.params[2].u64()
+}
+
+/// The hash of all that a stage reads, given its window of the deep state.
+pub fn hash_inputs(task: &Task<'_>, window: &[u64]) -> u64 {
     let (stage, steer) = (task.params[2].u64(), task.params[3].u64());
-    let [water, deep] = task.writes else { panic!("a stage writes the water and the deep state") };
-    let (water, deep) = (water.as_mut_slice::<u64>(), deep.as_mut_slice::<u64>());
-    let window = window(deep.len(), task.iteration.0 * STAGES + stage);
     let inputs = absorb(hash(&[task.iteration.0, stage, steer]), task.reads[0].as_slice());
-    let inputs = absorb_columns(absorb(inputs, &deep[window.clone()]), water, &WITH_HALOS);
+    absorb_columns(absorb(inputs, window), task.writes[0].as_slice(), &WITH_HALOS)
+}
+
+/// Does all of a stage that does not concern the deep state.
+pub fn finish_stage(config: &Config, task: &mut Task<'_>, inputs: u64) {
+    let water = task.writes[0].as_mut_slice::<u64>();
     INTERIOR.iter().for_each(|columns| stir(&mut water[words(columns)], inputs));
-    stir(&mut deep[window], inputs);
     task.reductions.iter_mut().for_each(|energy| energy.add(fraction(inputs)));
     take_time(config, task, 1.0 - config.interior);
 }
@@ -86,8 +105,14 @@ fn diagnose(config: &Config, task: &mut Task<'_>) {
 }
 
 fn summarise(_: &Config, task: &mut Task<'_>) {
+    let summary = summary(task, &task.reads[1]);
+    task.writes[0].assign(&summary);
+}
+
+/// The hash of a partition's water and of its deep state.
+pub fn summary(task: &Task<'_>, deep: &[u8]) -> [u8; 16] {
     let water = absorb_columns(task.partition.0.into(), task.reads[0].as_slice(), &INTERIOR);
-    task.writes[0].assign(&xxh3_128_with_seed(&task.reads[1], water).to_le_bytes());
+    xxh3_128_with_seed(deep, water).to_le_bytes()
 }
 
 fn take_time(config: &Config, task: &Task<'_>, share: f64) {

@@ -2,6 +2,7 @@
 
 mod cells;
 mod coast;
+mod compact;
 mod cost;
 mod kernels;
 
@@ -73,6 +74,10 @@ pub struct Ocean {
     pub interior: f64,
     /// How it is cut into tiles.
     pub tiles: Tiles,
+    /// Whether to hold 32 bytes a step in place of each partition's deep state, and compute that
+    /// when it is read. The digest is the same, so one host can check a job that it could not
+    /// hold. It applies to fixed tiles only.
+    pub is_compact: bool,
     size: Size,
     seed: u64,
     sea: Vec<bool>,
@@ -99,6 +104,7 @@ enum Summary {
 pub(crate) fn register(registry: &mut Registry) {
     kernels::register(registry);
     cells::register(registry);
+    compact::register(registry);
 }
 
 impl Ocean {
@@ -112,6 +118,7 @@ impl Ocean {
             drift: 0.0,
             interior: 0.0,
             tiles: Tiles::Fixed,
+            is_compact: false,
             size,
             seed,
             sea,
@@ -119,26 +126,34 @@ impl Ocean {
     }
 
     /// Declares the job, and fills its fields.
-    fn start(&self, job: &mut Job, config: &Config) -> Result<Model> {
+    fn start(&self, job: &mut Job, config: &Config, steps: u64) -> Result<Model> {
         let Config { pace, seed, hot, .. } = config.clone();
         let world = World { pace, seed, hot, size: self.size, sea: self.sea.clone() };
         match self.tiles {
-            Tiles::Fixed => self.start_on_fixed_tiles(job, config),
+            Tiles::Fixed => self.start_on_fixed_tiles(job, config, steps),
             Tiles::Auto => world.start(job, None, self.state_mib),
             Tiles::Forced(tiles) => world.start(job, Some(tiles), self.state_mib),
         }
     }
 
-    fn start_on_fixed_tiles(&self, job: &mut Job, config: &Config) -> Result<Model> {
+    fn start_on_fixed_tiles(&self, job: &mut Job, config: &Config, steps: u64) -> Result<Model> {
         let Size { x, y } = self.size;
         let grid = Grid { periodic: vec![false, true], ..Grid::new(&[y, x]) };
         let globe = job.masked_grid(grid, &self.sea)?;
         let shape = [u64::from(y) * COLUMNS, u64::from(x) * COLUMNS, LEVELS];
         let water = job.tiled("water", Dtype::U64, globe, &shape)?;
-        let deep = job.array("deep", Dtype::U64, &[words_in(self.state_mib)])?;
+        let deep_words = words_in(self.state_mib);
+        let held_words = if self.is_compact { steps * STAGES } else { deep_words };
+        let deep = job.array("deep", Dtype::U64, &[held_words])?;
         let wind = job.array("wind", Dtype::U64, &[WIND_WORDS])?;
         let summary = job.array("summary", Dtype::U64, &[2])?;
-        let mut launch = |name| job.builtin_with(name, encode(config)).map(Launch::new);
+        let mut launch = |name| {
+            let (name, config) = match compact::replacement(name).filter(|_| self.is_compact) {
+                Some(name) => (name, encode(&(config, deep_words))),
+                None => (name, encode(config)),
+            };
+            job.builtin_with(name, config).map(Launch::new)
+        };
         let start = launch("ocean.start")?.writes(water).writes(deep);
         let model = Model {
             stage: launch("ocean")?.writes(water).writes(deep).reads(wind).halos(water, globe),
@@ -195,7 +210,7 @@ impl Workload for Ocean {
     ) -> Result<String> {
         let hot = HotSpots::new(self.size, self.seed);
         let config = Config { pace, seed: self.seed, hot, interior: self.interior };
-        let model = self.start(job, &config)?;
+        let model = self.start(job, &config, steps)?;
         reached(job)?;
         let mut weather = config.hot.weather(0.0, &self.sea);
         let mut energies = VecDeque::new();

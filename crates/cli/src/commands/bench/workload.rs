@@ -65,6 +65,9 @@ pub(crate) struct OceanArgs {
     /// `auto` lets Stencil choose the tiles, for the same declared time; PXxPY forces its choice
     #[arg(long, value_name = "fixed|auto|PXxPY", default_value = "fixed")]
     tiles: Tiles,
+    /// Give the same digest without holding the state, so that one host can check a job of any size
+    #[arg(long, requires = "reference", conflicts_with_all = ["tiles", "cluster"])]
+    compact: bool,
     #[command(flatten)]
     common: Args,
 }
@@ -90,7 +93,7 @@ pub(crate) fn ocean(args: OceanArgs, context: &Context) -> Result<()> {
     if args.interior > 0 && args.tiles != Tiles::Fixed {
         return Err(Error::bad_input("--interior splits fixed tiles by hand; leave out --tiles"));
     }
-    ocean.tiles = args.tiles;
+    (ocean.tiles, ocean.is_compact) = (args.tiles, args.compact);
     ocean.interior = f64::from(args.interior) / 100.0;
     ocean.steering = if args.read { Steering::Read } else { Steering::Unread };
     run(ocean, &args.common, context)
