@@ -1,7 +1,7 @@
 """A memory-bound ocean with land: four tracers carried by a C kernel, in ten fields of 40 levels.
 
-This is the job of the scoreboard's `land` rows. It takes the options of `stencil bench`, prints one
-line of JSON, and saves no checkpoints. It uses only what every version of the package offers.
+This is the job of the scoreboard's `land` and `main-c` rows. It takes the options of
+`stencil bench`, and prints one line of JSON. It uses only what every version of the package offers.
 """
 
 import argparse
@@ -75,11 +75,13 @@ def main():
     parser.add_argument("--name")
     parser.add_argument("--cluster")
     parser.add_argument("--use-workers", type=int)
+    parser.add_argument("--work-lost-max", type=float, help="seconds; without it, nothing is saved")
     parser.add_argument("--no-balance", action="store_true")
     parser.add_argument("--reference", action="store_true")
     args = parser.parse_args()
     options = {"cluster": args.cluster, "reference": args.reference, "workers": args.use_workers}
-    options |= {"checkpoint_every": NEVER_S, "work_lost_max": NEVER_S}
+    options |= {"work_lost_max": args.work_lost_max or NEVER_S}
+    options |= {} if args.work_lost_max else {"checkpoint_every": NEVER_S}
     options |= {"balance": False} if args.no_balance else {}
     with stencil.Job(args.name, iterations=args.steps, **options) as job:
         report = run(job, args)
