@@ -35,7 +35,7 @@ def run(args):
     if args.local is not None:
         count = args.controllers + args.local
         where = "stand-ins" if args.sick else "one host"
-        hosts = standins.addresses(count) if args.sick else ["127.0.0.1"] * count
+        hosts = standins.addresses(count) if args.sick else [args.loopback] * count
     layout = schedule.Layout(hosts, args.controllers, args.port)
     if complaint := fault_in(args, layout):
         sys.exit(complaint)
@@ -46,7 +46,8 @@ def run(args):
         args.data.mkdir(parents=True, exist_ok=True)
     args.results.parent.mkdir(parents=True, exist_ok=True)
     if args.index is None:
-        one_host.run_all(sys.argv, runs, layout, settings, args.slow_disks)
+        line = [*sys.argv, "--loopback", args.loopback]
+        one_host.run_all(line, runs, layout, settings, args.slow_disks)
     else:
         machine = Machine(layout, args.index, args.access, settings)
         for each in runs if args.only is None else [runs[args.only]]:
@@ -219,7 +220,9 @@ def main():
     option("--data", type=Path, help="a folder on a local disk [default: the temporary folder]")
     option("--sick", action="store_true", help="with --local, stand in for shared machines")
     option("--slow-disks", type=int, default=1, help="how many of those have a slow disk")
-    option("--only", type=int, help=argparse.SUPPRESS)  # The one run that --local wants of it.
+    # --local gives these to each machine's process: which run to do, and at which address.
+    option("--only", type=int, help=argparse.SUPPRESS)
+    option("--loopback", default=one_host.own_loopback(), help=argparse.SUPPRESS)
 
     command = commands.add_parser("table", parents=[files])
     command.set_defaults(act=table)

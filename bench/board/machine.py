@@ -53,7 +53,7 @@ class Machine:
 
     def _lead(self, run: Run, cluster: Path, stack: contextlib.ExitStack) -> Json:
         others, address = len(self._layout.hosts) - 1, ("", self._layout.meeting_port(run))
-        if self._layout.hosts[0].startswith("127."):
+        if self._settings.where == "one host":
             address = (self._layout.hosts[0], address[1])
         door = stack.enter_context(socket.create_server(address, backlog=others))
         door.settimeout(self._settings.start_timeout_s)
@@ -99,9 +99,10 @@ class Machine:
             role = ["controller", "--advertise", self._layout.address(run, self._index)]
         else:
             port = self._layout.port(run, self._index)
-            role = ["node", "--ports", f"{port}-{port + PORTS_A_MACHINE - 1}"]
+            ports = ["--ports", f"{port}-{port + PORTS_A_MACHINE - 1}"]
+            role = ["node", *([] if self._settings.where == "one host" else ports)]
             role += ["--cores", self._settings.cores] if self._settings.cores else []
-            role += [] if self._settings.where == "separate" else ["--no-pin"]
+            role += ["--no-pin"] if self._settings.where == "stand-ins" else []
         place = [
             "--cluster",
             cluster,

@@ -1,6 +1,8 @@
 """Runs every machine's process on this host."""
 
 import contextlib
+import ipaddress
+import os
 import subprocess
 import sys
 import tempfile
@@ -11,6 +13,11 @@ from board import processes
 from board.job import Settings
 from board.schedule import Layout, Run
 from board.standins import StandIns
+
+
+def own_loopback() -> str:
+    """An address that no other scoreboard on this host has, so that their ports cannot clash."""
+    return str(ipaddress.IPv4Address("127.64.0.0") + os.getpid())
 
 
 def run_all(

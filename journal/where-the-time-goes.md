@@ -1,0 +1,87 @@
+# Where the time goes in the main job
+
+An independent tester (a model) measured commit 82057b98 before this round of work on speed. The runs were not repeated.
+
+## The method
+
+Three more machines ran the controllers and the driver. Twice a second, a probe on each worker's machine read Linux's counters of CPU time, bytes sent and disk traffic.
+The controller's log gave the start and end of each phase. A machine had *finished* a save when it had sent 98% of all that it sent during that save.
+*Stolen* time is the share of a virtual machine's CPU that other tenants took. The simulator that is named below replays the ocean's task graph under the recorded stalls.
+The `main` row of [the scoreboard](../docs/benchmarks.md#the-main-job) now takes the same readings.
+
+## The first table
+
+**Real,** one run each, on shared virtual machines of 8 cores, whose traffic passes through tunnels on those cores, with a round trip of 2 to 3 ms. 250 is the most that was available; the aim is 1,200.
+Each worker had 20 fixed tiles of 119 MiB, the cap was 60 s, and one machine was cut off. The hosts were crowded, and their load changes from hour to hour.
+
+    stencil bench ocean --grid 38x24 --state-mib 119 --seed 71 --steps 2400 --warmup 100 --use-workers 32
+    stencil bench ocean --grid 106x68 --state-mib 119 --seed 72 --steps 1300 --warmup 50 --use-workers 250
+
+| | 32 machines, 74 GiB | 250 machines, 587 GiB |
+|---|---|---|
+| It took | 417 s, with the reference's digest | 521 s for 472 steps. It was then stopped, so it has no digest |
+| **Goodput** | **0.116** | **0.018** |
+| The hardware's limit | 56 s, or 0.85 | 11 s, or 0.85 |
+| The best design known, in a long run with no failure | 0.36 | 0.27 |
+
+*The hardware's limit* is the CPU that was not stolen (0.91), less 6% for the CPU that saves need. It ignores latency.
+*The best design known* is the simulator's figure for these tiles under this noise, with free moves each second (0.48, 0.41), paused every 60 s for a save at the machines' mean rate (21 s, 30 s). It is an estimate, and no proof.
+
+| Phase | Half had finished | 90% | The last | Acknowledged | Why the last were last |
+|---|---|---|---|---|---|
+| 32: save 1 | 26 s | 35 | 40 | 42 | One had 50% of its CPU stolen. The next sent 7.0 GB, against a mean of 5.0 |
+| 32: save 2 | 21 | 33 | 37 | 38 | The same two |
+| 32: save 3 | 22 | 33 | 46 | 51 | Two with 35 and 40% stolen |
+| 250: save 1 | 39 | 61 | 100 | **111** | Two with 49% stolen. This save ran beside the job for 27 s, and overlapped a patch of 171 moves |
+| 250: save 2 | 40 | 68 | 126 | **178** | Slow senders, then one slow disk that read everything again |
+| 250: save 3 | 34 | 53 | 92 | **115** | Slow senders and a busy disk, then the second reading |
+| 250: reading after the rollback | 1.2 | 1.5 | About 9, when tasks began again | | Inferred: those that read the lost share over the network |
+
+| Step, against an ideal of 20 ms | Typical | Slowest 1% |
+|---|---|---|
+| 32 machines, in nine runs with small state and no saves | 62 to 91 ms | 86 to 269 |
+| 250 machines, between saves | 182 | 561 |
+
+| Share of all cores on 250 machines, up to the 90% | Stencil's processes | Tunnel and interrupts | Waiting for disks | Stolen | Idle | Waiting for |
+|---|---|---|---|---|---|---|
+| Steps | 12% | 1% | 0% | 7% | **80%** | Halos and sums, behind the sickest machines. 19 to 41 had over 20% stolen |
+| Save 2 | 2% | 5% | 5% | 10% | **74%** | Links, which carried 166 MB/s a machine: 42 for the slowest, and over 218 for the best tenth |
+
+**The machines mostly waited, and every phase waits for the worst of them.**
+
+- Saves took 78% of the large run, and about two thirds of each came after half of the machines had finished.
+- **A long save reads itself twice.** A pack's first reading expires after 30 s (`TRUST_MAX` in `checkpoint/src/disk/read_behind.rs`). On 250 machines the median disk wrote 7.6 GB and read 16.7; on 32 it read 8.3 to 11.5. That is inferred from the counters and the source.
+- **The second save began as the first ended,** and covered 55 more steps. Nothing was committed for 261 s, with no fault.
+- A machine that lost half of its CPU stayed in the small run from start to end. The balancer made one patch in each run.
+- The failure cost 31 s with no new commit on 250 machines. On 32 it struck 14 s into a save, which was thrown away with the 60 s before it.
+
+## What helps, on 32 real machines
+
+The variants took turns. Every job that ran to its end with at most 16 MiB a tile gave the reference's digest, except that one run on automatic tiles was not checked.
+
+| Trial | As now | Changed | Verdict |
+|---|---|---|---|
+| A bare save of 1.2 GB a machine, in pieces that fast machines take from slow ones, in a small C program with no cipher, checksum or failure, s | 23.5, 22.2, 26.3 | **11.5, 10.0, 11.1** | 2.2 times as fast. The last machine ends within 1.3 s of the median |
+| Leaving out the worst 8, by 10 s of stolen time, ms a step | 76, 70, 80 | **43**, 65, 67 | Each run timed 9 to 16 s, and the choice was about 20, 80 and 150 s old. **It must be renewed about every minute** |
+| Leaving out the worst 4 | The same | 63, 70, 60 | Too few |
+| Leaving out the worst 10, on other machines | 89 | 42 to 50 | Twice as fast on two thirds of the machines |
+| Ghost zones of 4, on automatic tiles | 78, 66, 98 | 85, 85, 83 | **No gain,** against the simulator's forecast |
+| A bare save beside the job, evenly at 85 and 170 MB/s, on the best 22 | 44 | 63 and 111 | It costs as much as a pause. With the sick machines, 85 MB/s took a step from 88 to about 300 |
+| Keeping CPUs from halting, with idle threads | 88 | 129 | It halves the mean stolen time, but not the worst. Those threads may have disturbed the cores' own rules |
+
+Stolen time depends on the load: a machine that loses 58% under the job loses 4% when it is emptied. Among 250 machines, it had a correlation of 0.66 to 0.76 with the next half minute, 0.56 with the time 17 to 64 s later, and 0.3 with that two to five minutes later.
+**So leaving machines out does less at that size:** without the worst quarter, 17 would still have lost over 20% in that minute, and the worst 36% instead of 55%.
+Halos lost almost no time to TCP's timeouts.
+
+## Beside others
+
+| | Stencil | The other |
+|---|---|---|
+| Ring on 32 machines, efficiency | 0.26 | `bench/static_exchange.c`: 0.13, three times, some minutes later. 80b0278: 0.30 |
+| Ocean with 16 MiB a tile and a save every 20 s, on 32 machines, goodput, one pair | **0.17** | **80b0278: 0.26** |
+| Fortran ocean at a quarter of a degree on 16 machines, ms a step | 568, 612 | Plain MPICH over TCP: 585, 685. Its digests were not compared, its second run was shorter, and the tuned driver gave no result |
+| 24,025 partitions with tasks of 400 µs on 250 machines | 0.50 million tasks a second, of 5 million | |
+| One quiet host: four workers of five cores with 1.4 GiB each, goodput | 0.883, 0.870, 0.886 | 80b0278: 0.849, 0.884, 0.882 |
+| One quiet host: seven workers of four cores, with 16 MiB a tile | 0.797, 0.866, 0.843 | 80b0278: 0.814, 0.865, 0.865 |
+
+**So the main job is no faster than in commit 80b0278, five rounds earlier.** In the last row but one, 7 to 8% of the time was charged to `control`, against 1 to 3% for 80b0278. We did not find why. On another host that job gave 0.937, once.
