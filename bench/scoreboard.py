@@ -181,7 +181,8 @@ def table(args):
         workload = result["workload"]
         is_wanted = result["row"] in args.rows and "report" in result
         if is_wanted and " ".join(workload) not in read_digests(args.digests):
-            how = ["--compact"] if workload[0] == "ocean" and "--tiles" not in workload else []
+            can_be_compact = workload[0] in ("ocean", "tracers") and "--tiles" not in workload
+            how = ["--compact"] if can_be_compact else []
             digest = args.reference.run_job([*workload, "--reference", *how])["digest"]
             with args.digests.open("a") as digests:
                 print(json.dumps({"workload": workload, "digest": digest}), file=digests)

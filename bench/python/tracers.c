@@ -5,7 +5,8 @@
 #include <stdlib.h>
 #include <string.h>
 
-enum { LEVELS = 40, TRACERS = 4 };
+/* No level reads another, so a build may take just LEVELS of them, from FIRST_LEVEL on. */
+enum { TRACERS = 4 };
 
 #define EACH_SEA_CELL(sea)                     \
   for (int64_t i = 0; i < sea.shape[0]; i++)   \
@@ -20,7 +21,7 @@ static uint64_t scramble(uint64_t z) {
 }
 
 static uint64_t item_key(stencil_array sea, int64_t i, int64_t j, int level) {
-  return scramble((sea.origin[0] + i) << 32 | (sea.origin[1] + j) << 8 | level);
+  return scramble((sea.origin[0] + i) << 32 | (sea.origin[1] + j) << 8 | (FIRST_LEVEL + level));
 }
 
 /* Arguments: the mask, a field, a seed and `low`. Gives each sea item a number in [low, low + 1). */

@@ -15,7 +15,8 @@ import numpy as np
 import stencil
 from stencil import halo, write
 
-LEVELS, TRACERS = 40, 4  # As in tracers.c.
+TRACERS = 4  # As in tracers.c.
+LEVELS, COMPACT_LEVELS = 40, 4
 LAND_SHARE = 0.3
 NEVER_S = 100_000
 
@@ -33,14 +34,15 @@ def sea_mask(rows, columns, seed):
     return height <= np.quantile(height[::4, ::4], 1 - LAND_SHARE, method="lower")
 
 
-def run(job, args):
-    kernels = stencil.build(Path(__file__).with_suffix(".c"), flags=["-O3", "-ffp-contract=off"])
+def run(job, args, first_level, levels):
+    flags = ["-O3", "-ffp-contract=off", f"-DFIRST_LEVEL={first_level}", f"-DLEVELS={levels}"]
+    kernels = stencil.build(Path(__file__).with_suffix(".c"), flags=flags)
     columns, rows = map(int, args.grid.split("x"))
     mask = sea_mask(rows * args.tile_cells, columns * args.tile_cells, args.seed)
     tiles = "auto" if args.tiles == "auto" else (rows, columns)
     grid = job.grid(mask.shape, tiles, periodic=(False, True), mask=mask)
     sea = grid.field("sea", mask.astype(np.uint8), dtype=np.uint8)
-    fields = [grid.field(f"f{n}", extra=(LEVELS,)) for n in range(2 * TRACERS + 2)]
+    fields = [grid.field(f"f{n}", extra=(levels,)) for n in range(2 * TRACERS + 2)]
     now, (u, v), later = fields[:TRACERS], fields[TRACERS:-TRACERS], fields[-TRACERS:]
     for n, field in enumerate([*now, u, v]):
         job.launch(kernels.fill, sea, write(field), 8 * args.seed + n, 1.0 if n < TRACERS else -0.5)
@@ -56,7 +58,7 @@ def run(job, args):
     ended = time.perf_counter()
     sums = [job.launch(kernels.digest, sea, field, reduce="sum") for field in now]
     return {
-        "digest": "-".join(f"{int(float(each)):x}" for each in sums),
+        "sums": [int(float(each)) for each in sums],
         "partitions": len(job.partitions),
         "step_ms": (ended - warm) * 1e3 / (args.steps - args.warmup),
         "step_ms_with_warmup": (ended - began) * 1e3 / args.steps,
@@ -78,14 +80,20 @@ def main():
     parser.add_argument("--work-lost-max", type=float, help="seconds; without it, nothing is saved")
     parser.add_argument("--no-balance", action="store_true")
     parser.add_argument("--reference", action="store_true")
+    parser.add_argument("--compact", action="store_true", help="hold a tenth of the levels at once")
     args = parser.parse_args()
+    if args.compact and not args.reference:
+        parser.error("--compact needs --reference")
     options = {"cluster": args.cluster, "reference": args.reference, "workers": args.use_workers}
     options |= {"work_lost_max": args.work_lost_max or NEVER_S}
     options |= {} if args.work_lost_max else {"checkpoint_every": NEVER_S}
     options |= {"balance": False} if args.no_balance else {}
-    with stencil.Job(args.name, iterations=args.steps, **options) as job:
-        report = run(job, args)
-    print(json.dumps(report))
+    levels, sums = COMPACT_LEVELS if args.compact else LEVELS, [0] * TRACERS
+    for first_level in range(0, LEVELS, levels):
+        with stencil.Job(args.name, iterations=args.steps, **options) as job:
+            report = run(job, args, first_level, levels)
+        sums = [a + b for a, b in zip(sums, report.pop("sums"), strict=True)]
+    print(json.dumps({"digest": "-".join(f"{each:x}" for each in sums), **report}))
 
 
 if __name__ == "__main__":
