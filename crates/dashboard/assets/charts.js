@@ -1,6 +1,6 @@
-// The workers' bars, and the timeline.
+// The timeline.
 
-import { $, blank, clock, colour, explain, number, percent, rounded, say } from "./tools.js";
+import { $, blank, clock, colour, explain, number, rounded } from "./tools.js";
 
 const LANES = [["patch", "patches"], ["checkpoint", "checkpoints"], ["recovery", "recoveries"], ["leader", "new leaders"]];
 const LANE_HEIGHT = 15;
@@ -11,22 +11,6 @@ function rule(pen, label, left, right, y) {
   pen.fillRect(left, Math.round(y), right - left, 1);
   Object.assign(pen, { fillStyle: colour("dim"), textAlign: "right" });
   pen.fillText(label, left - 8, y);
-}
-
-export function drawWorkers(job) {
-  const workers = Object.entries(job.busy).sort((a, b) => b[1] - a[1]);
-  const { pen, width, height } = blank($("workers"));
-  const [left, top, bottom] = [40, 8, height - 8];
-  const y = (thousandths) => bottom - ((bottom - top) * thousandths) / 1000;
-  [0, 500, 1000].forEach((level) => rule(pen, `${level / 10}%`, left, width, y(level)));
-  const step = Math.min(60, (width - left) / workers.length);
-  pen.fillStyle = colour("tasks");
-  pen.beginPath();
-  workers.forEach(([, busy], i) => pen.rect(left + i * step, y(busy), step > 4 ? step * 0.8 : step, bottom - y(busy)));
-  pen.fill();
-  const describe = (worker) => worker && `${worker[0]} at ${percent(worker[1] / 1000)}`;
-  say("extremes", workers.length > 1 && `busiest ${describe(workers[0])}, idlest ${describe(workers.at(-1))}`);
-  explain($("workers"), (x) => describe(workers[Math.floor((x - left) / step)]));
 }
 
 /** Iterations a second in equal buckets. Those that were committed together share their time. */

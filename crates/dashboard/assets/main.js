@@ -1,6 +1,7 @@
 // Asks for news once a second while the page can be seen, and draws it.
 
-import { drawTimeline, drawWorkers } from "./charts.js";
+import { drawTimeline } from "./charts.js";
+import { drawMachines } from "./machines.js";
 import { drawMaps, layOut } from "./maps.js";
 import { isStalled, showCluster, showEvents, showFigures, showKernels, showLostTime, showMemory } from "./panels.js";
 import { $, say } from "./tools.js";
@@ -34,7 +35,7 @@ function draw() {
   showMemory(job);
   showEvents(job);
   drawMaps(map, job);
-  drawWorkers(job);
+  drawMachines(job);
   drawTimeline(job);
   // For whoever measures the page.
   document.body.dataset.drawMs = (performance.now() - began).toFixed(1);

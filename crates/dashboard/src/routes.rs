@@ -15,13 +15,14 @@ use crate::{Config, metrics, view};
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-const ASSETS: [(&str, &str, &str); 7] = [
+const ASSETS: [(&str, &str, &str); 8] = [
     ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../assets/style.css")),
     ("/main.js", SCRIPT, include_str!("../assets/main.js")),
     ("/tools.js", SCRIPT, include_str!("../assets/tools.js")),
     ("/panels.js", SCRIPT, include_str!("../assets/panels.js")),
     ("/maps.js", SCRIPT, include_str!("../assets/maps.js")),
+    ("/machines.js", SCRIPT, include_str!("../assets/machines.js")),
     ("/charts.js", SCRIPT, include_str!("../assets/charts.js")),
 ];
 

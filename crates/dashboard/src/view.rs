@@ -43,12 +43,6 @@ pub(crate) fn job(cached: &Cached<Record>) -> Value {
         let Event { time_ms, iteration, ref kind, .. } = *event;
         json!({ "time": time_ms, "iteration": iteration, "kind": group(kind), "text": words::event(kind) })
     };
-    // This is empty for a job that has ended, which holds no workers. Its map is still shown.
-    let busy = job
-        .workers
-        .iter()
-        .zip(&status_snapshot.busy)
-        .map(|((name, _), busy)| (name.to_string(), *busy));
     let loads = record.map.shares.iter().flat_map(|share| &share.1);
     let loads =
         loads.map(|partition| record.loads.get(partition).map_or(0, |ns| ns.div_ceil(1000)));
@@ -69,7 +63,7 @@ pub(crate) fn job(cached: &Cached<Record>) -> Value {
         "recent": parts(status_snapshot.recent),
         "progress": record.progress,
         "events": record.events.iter().map(event).collect::<Value>(),
-        "busy": busy.collect::<Value>(),
+        "account": status_snapshot.account,
         "kernels": status_snapshot.kernels,
         "memory": status_snapshot.memory,
         "map": version(record),

@@ -21,6 +21,9 @@ pub trait Resident: Send + Sync {
     fn take_busy(&self) -> Duration;
 }
 
+/// Lists a worker's partitions whose residents are computing, and not waiting for others.
+pub type Computing = Box<dyn Fn() -> Vec<PartitionId> + Send>;
+
 /// The other workers of a job's attempt, as a task sees them. They are named by their ranks' numbers.
 pub trait Peers {
     /// The worker that holds a neighbour of the task's partition, or `None` if this one does.
@@ -31,6 +34,9 @@ pub trait Peers {
 
     /// Adds the frames that have come for this worker.
     fn receive(&mut self, frames: &mut Vec<Buffer>);
+
+    /// Lets the worker see which residents compute, which their tasks do not show.
+    fn show_computing(&mut self, _: Computing) {}
 
     /// Whether the attempt has ended, so that the task's outcome will be dropped.
     fn is_abandoned(&self) -> bool;

@@ -16,7 +16,7 @@ use stencil_model::{
 };
 use stencil_mpi_files as files;
 use stencil_mpi_image::Fingerprint;
-use stencil_mpi_rank::shared::{Order, Round};
+use stencil_mpi_rank::shared::{Order, Round, Slot};
 
 use crate::failure::Failure;
 use crate::host::Host;
@@ -243,7 +243,13 @@ impl Ranks {
         let worker_of = |id| (id != task.partition).then(|| peers.worker_of(id)).flatten();
         let workers = Vec::from_iter((0..self.host.program.ranks).map(PartitionId).map(worker_of));
         let local = (0..).zip(&workers).filter(|(_, worker)| worker.is_none());
-        let local: Vec<_> = local.map(|(id, _)| self.process(id)).collect::<Result<_, _>>()?;
+        let (ids, host) = (Vec::from_iter(local.map(|(id, _)| id)), self.host.clone());
+        let local: Vec<_> = ids.iter().map(|&id| self.process(id)).collect::<Result<_, _>>()?;
+        peers.show_computing(Box::new(move || {
+            let computes = |slot: &Slot| slot.bell.is_awake() && !slot.has_ended.load(Relaxed);
+            let ids = ids.iter().copied().filter(|&id| computes(host.segment().slot(id)));
+            ids.map(PartitionId).collect()
+        }));
         let mut locked = Vec::from_iter(local.iter().map(|process| process.lock()));
         let mut processes = locked.iter_mut().map(|process| Location::Local(process.as_mut()));
         let locate =

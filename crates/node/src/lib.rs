@@ -6,6 +6,7 @@
 //!
 //! A node has no orderly shutdown. Killing it is always safe, and takes its children with it.
 
+mod counters;
 mod crash;
 mod logic;
 mod scoreboard;

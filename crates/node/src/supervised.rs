@@ -1,8 +1,9 @@
 //! A worker's side of its socket to the node.
 //!
 //! The socket is the worker's standard input. The node writes lines of JSON: a
-//! [`WorkerSetup`], then [`Directive`]s. The worker answers each with its answering thread's id.
-//! That thread does nothing else, so no kernel, however long, can look like silence.
+//! [`WorkerSetup`], then [`Directive`]s. The worker writes its answering thread's id, and then
+//! answers each with a line of JSON: its sample, or null. That thread does nothing else, so no kernel,
+//! however long, can look like silence.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
@@ -16,6 +17,7 @@ use rustix::process::{Signal, getpid, kill_process, set_parent_process_death_sig
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::lift_throttles;
+use stencil_protocol::account::SampleSlot;
 use stencil_protocol::{Incarnation, WorkerName};
 use tokio::sync::watch;
 
@@ -53,6 +55,8 @@ pub struct Supervised {
     pub leader: watch::Receiver<Option<String>>,
     /// Where it records its running tasks.
     pub scoreboard: Scoreboard,
+    /// Where it gathers the sample that goes with its next answer.
+    pub sample: SampleSlot,
 }
 
 impl Supervised {
@@ -70,22 +74,24 @@ impl Supervised {
         let scoreboard = Scoreboard::map(board)?;
         crash::mark_task_on_death(scoreboard);
         let (announce, leader) = watch::channel(None);
+        let sample = SampleSlot::default();
+        let slot = sample.clone();
         std::thread::Builder::new().name("node-socket".into()).spawn(move || {
-            let _ = obey(socket, &announce);
+            let _ = obey(socket, &announce, &slot);
             // Not `exit`, whose handlers could wait for a lock that a kernel holds.
             let _ = kill_process(getpid(), Signal::KILL);
         })?;
-        Ok(Self { setup, leader, scoreboard })
+        Ok(Self { setup, leader, scoreboard, sample })
     }
 }
 
 fn obey(
     mut socket: BufReader<UnixStream>,
     leader: &watch::Sender<Option<String>>,
+    slot: &SampleSlot,
 ) -> io::Result<()> {
-    let answer = rustix::thread::gettid().as_raw_pid().to_be_bytes();
+    socket.get_mut().write_all(&rustix::thread::gettid().as_raw_pid().to_be_bytes())?;
     loop {
-        socket.get_mut().write_all(&answer)?;
         // The node tells the time by a worker's answers, so a hurry gets none.
         let directive = loop {
             match read(&mut socket)? {
@@ -96,6 +102,8 @@ fn obey(
         if let Directive::Leader(address) = directive {
             leader.send_replace(Some(address));
         }
+        let sample = slot.try_lock().ok().and_then(|mut sample| sample.take());
+        socket.get_mut().write_all((serde_json::to_string(&sample)? + "\n").as_bytes())?;
     }
 }
 

@@ -6,6 +6,7 @@
 //! There is one module for each kind of connection. A connection delivers in order until it breaks,
 //! and every protocol starts afresh on a new one.
 
+pub mod account;
 pub mod client;
 mod core_time;
 mod domain;

@@ -20,6 +20,8 @@ pub struct Known {
     pub loads: u64,
     /// The index of the next event.
     pub events: u64,
+    /// Set by an asker that wants the job's account too.
+    pub wants_account: bool,
 }
 
 /// A close look at one job.
@@ -33,8 +35,8 @@ pub struct StatusSnapshot {
     pub status: JobStatus,
     /// Where its core-time went in the last second or so.
     pub recent: CoreTime,
-    /// For each of the status's workers, the thousandths of that time that it spent in tasks.
-    pub busy: Vec<u16>,
+    /// Where its time has gone, if that was wanted and the job has run under this leader.
+    pub account: Option<account::Account>,
     /// The kernels, the costliest first. Their times are from the workers that have answered
     /// since somebody began to watch.
     pub kernels: Vec<KernelTime>,

@@ -1,10 +1,12 @@
 //! `stencil why`.
 
+mod account;
+
 use std::time::Duration;
 
 use serde_json::json;
 use stencil_client::words::size;
-use stencil_protocol::status_snapshot::{KernelTime, WorkerMemory};
+use stencil_protocol::status_snapshot::{KernelTime, Known, WorkerMemory};
 
 use super::options::JobArg;
 use crate::{Context, Result, table};
@@ -23,12 +25,14 @@ pub(crate) fn run(job: JobArg, context: &Context) -> Result<()> {
     let cluster = cluster.with_timeout(SNAPSHOT_TIMEOUT);
     let snapshot = cluster.status_snapshot(&job.name, None).and_then(|first| {
         std::thread::sleep(ANSWER_DELAY);
-        cluster.status_snapshot(&job.name, Some(first.known))
+        cluster.status_snapshot(&job.name, Some(Known { wants_account: true, ..first.known }))
     });
-    let (kernels, memory) = &snapshot.map(|it| (it.kernels, it.memory)).unwrap_or_default();
-    let answer = json!({ "job": job.name, "why": why, "kernels": kernels, "memory": memory });
+    let (account, kernels, memory) =
+        &snapshot.map(|it| (it.account, it.kernels, it.memory)).unwrap_or_default();
+    let answer = json!({ "job": job.name, "why": why, "account": account, "kernels": kernels, "memory": memory });
     context.emit(&answer, || {
-        let tables = [kernel_table(kernels), memory_table(memory)];
+        let tables =
+            [account.as_ref().map(account::render), kernel_table(kernels), memory_table(memory)];
         tables.into_iter().flatten().fold(why, |text, table| format!("{text}\n\n{table}"))
     });
     Ok(())

@@ -30,10 +30,11 @@ impl TaskObserver for Observer {
 }
 
 pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
-    let Supervised { setup, leader, scoreboard } = Supervised::attach().map_err(|error| {
-        let fix = "workers are started by `stencil node`";
-        Error::bad_input(format!("worker {} has no node ({error}); {fix}", args.name))
-    })?;
+    let Supervised { setup, leader, scoreboard, sample } =
+        Supervised::attach().map_err(|error| {
+            let fix = "workers are started by `stencil node`";
+            Error::bad_input(format!("worker {} has no node ({error}); {fix}", args.name))
+        })?;
     // A worker that cannot write its log, as on a full disk, still runs.
     if logging::to_folder(&setup.data_dir, &format!("worker-{}", setup.name.index), false).is_err()
     {
@@ -52,6 +53,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         timeouts: timeouts::read(&setup.cluster_dir)?,
         loader: Arc::new(Loader::for_worker(context.kernels.clone())),
         leader,
+        sample,
         observer: Arc::new(Observer(scoreboard)),
     };
     // A copy of a cluster has its id, but other controllers.

@@ -13,12 +13,16 @@ use super::checkpoint::record::RecordKeeper;
 use super::cluster::memory_admission::MemoryAdmission;
 use super::health::{DISTANT_MS, JobNeeds};
 use super::job::{Committer, Driver, Hosting, Notices, Ranks, Topic};
+use super::observe::account::Accountant;
 use super::observe::ledger::Ledger;
 use super::observe::load_cache::LoadCache;
 use super::observe::printing::Transcript;
 use super::recovery::{Recovery, SlowEviction};
 use crate::state::Job;
 use crate::{ConnId, State};
+
+/// So many of the jobs that ended last keep their accounts, which may be large.
+const ENDED_ACCOUNTS_MAX: usize = 8;
 
 /// The components that lead one job. `dispatch/jobs.rs` says in which order they act.
 #[derive(Default)]
@@ -38,6 +42,7 @@ pub struct JobCoordinator {
     pub recovery: Recovery,
     pub slow_eviction: SlowEviction,
     pub ledger: Ledger,
+    pub accountant: Accountant,
     pub load_cache: LoadCache,
     pub transcript: Transcript,
 }
@@ -106,6 +111,11 @@ impl Jobs {
         self.coordinators.entry(id).or_default()
     }
 
+    /// A job's accountant, whose news gives the job nothing to do.
+    pub fn accountant(&mut self, id: JobId) -> Option<&mut Accountant> {
+        Some(&mut self.coordinators.get_mut(&id)?.accountant)
+    }
+
     pub fn take_dirty(&mut self) -> BTreeSet<JobId> {
         std::mem::take(&mut self.dirty)
     }
@@ -118,6 +128,9 @@ impl Jobs {
     /// Drops the coordinators of the jobs that the state has forgotten.
     pub fn forget_ended(&mut self, state: &State) {
         self.coordinators.retain(|&id, it| it.driver.conn().is_some() || state.job(id).is_some());
+        for job in state.ended.iter().rev().skip(ENDED_ACCOUNTS_MAX) {
+            self.accountant(job.id).map(std::mem::take);
+        }
     }
 
     /// Counts an answer to a replica confirmation. Returns its job if that was the last.

@@ -35,6 +35,11 @@ impl Bell {
         self.word.store(AWAKE, Ordering::Relaxed);
     }
 
+    /// Whether the owner runs, or has been woken.
+    pub fn is_awake(&self) -> bool {
+        self.word.load(Ordering::Relaxed) == AWAKE
+    }
+
     /// When the owner was last woken, which may be long before it got a CPU.
     pub fn woken_at(&self) -> Duration {
         Duration::from_nanos(self.woken_at_ns.load(Ordering::Relaxed))

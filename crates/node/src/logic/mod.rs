@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use stencil_model::id_type;
+use stencil_protocol::account::Sample;
 use stencil_protocol::environment::Variables;
 use stencil_protocol::node::{
     Driver, DriverEnd, FromNode, Hello, Printer, StoreOrder, ToNode, WorkerEnd, WorkerProcess,
@@ -109,6 +110,8 @@ pub struct Node {
     drivers: Drivers,
     unsent: VecDeque<FromNode>,
     prints: Prints,
+    /// They go in place of the next heartbeat.
+    samples: Vec<Sample>,
     /// The confirmations for which the store is looking for its files. The store knows them by this
     /// node's own numbers, since two leaders may use the same id.
     confirmations: BTreeMap<ConfirmationId, (CallId, ConfirmationId)>,
@@ -132,6 +135,7 @@ impl Node {
             drivers: Drivers::default(),
             unsent: VecDeque::new(),
             prints: Prints::default(),
+            samples: Vec::new(),
             confirmations: BTreeMap::new(),
             last_check: ConfirmationId(0),
             actions: Actions::new(),
@@ -169,7 +173,8 @@ impl Node {
         if self.now_ms >= self.heartbeat_due_ms {
             // Half a tick early, so that jitter does not round it up to the tick after.
             self.heartbeat_due_ms = self.now_ms + self.timeouts.heartbeat_ms() - TICK_MS / 2;
-            self.broadcast(&FromNode::Heartbeat);
+            let samples = Some(std::mem::take(&mut self.samples)).filter(|it| !it.is_empty());
+            self.broadcast(&samples.map_or(FromNode::Heartbeat, FromNode::Samples));
         }
         for (process, how) in self.workers.tick(self.now_ms, self.timeouts, &mut self.actions) {
             self.report_worker(process, WorkerEnd { how, ..WorkerEnd::default() });
@@ -309,6 +314,11 @@ impl Node {
         // The leader should hear of it from the node before it hears from the worker.
         self.broadcast(&FromNode::Workers(self.workers.list()));
         self.workers.tell_leader(index, &mut self.actions);
+    }
+
+    /// A worker has said what it did lately.
+    pub fn on_sample(&mut self, sample: Sample) {
+        self.samples.push(sample);
     }
 
     /// This worker showed that it is alive.

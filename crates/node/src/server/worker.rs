@@ -11,13 +11,14 @@ use serde::Serialize;
 use stencil_forensics::family;
 use stencil_protocol::node::{Printer, WorkerEnd};
 use stencil_protocol::{Incarnation, WorkerName};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::process::Child;
 use tokio::sync::{Notify, mpsc};
 
 use super::{Config, Shared, Task, output};
+use crate::counters::Counters;
 use crate::crash::DeathWatch;
 use crate::vitals::Vitals;
 use crate::{Directive, Node, WorkerSetup, scoreboard, startup};
@@ -177,14 +178,22 @@ impl Run {
         watch: &mut Watch,
     ) -> io::Result<()> {
         let thread = reader.read_i32().await?;
+        let (mut answers, mut counters) = (BufReader::new(reader).lines(), Counters::read());
         loop {
             self.tell(Node::on_worker_answer).await;
-            let mut answers = [0; 64];
             tokio::select! {
-                count = reader.read(&mut answers) => match count? {
-                    0 => return Ok(()),
-                    _ => self.observe(watch).await,
-                },
+                answer = answers.next_line() => {
+                    let Some(answer) = answer? else { return Ok(()) };
+                    // Answers that piled up while a process was stopped get one look.
+                    if answers.get_ref().buffer().is_empty() {
+                        self.observe(watch).await;
+                    }
+                    if let Ok(Some(mut sample)) = serde_json::from_str(&answer) {
+                        let earlier = std::mem::replace(&mut counters, Counters::read());
+                        counters.complete(&earlier, &mut sample);
+                        self.tell(|node, _| node.on_sample(sample)).await;
+                    }
+                }
                 () = self.found_runnable(pid, thread) => {}
             }
         }

@@ -240,6 +240,19 @@ pub struct Wait {
     pub cause: Cause,
 }
 
+impl Wait {
+    /// The lowest is nearest to the root of a delay. At one tick, what is running or queued holds up
+    /// what waits for it.
+    pub fn urgency(&self) -> impl Ord + use<> {
+        let cause = match self.cause {
+            Cause::Running | Cause::Restore | Cause::Resident => 0,
+            Cause::Core | Cause::Move(_) => 1,
+            _ => 2,
+        };
+        (self.cause == Cause::Grant, self.tick, cause)
+    }
+}
+
 /// What is waited for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cause {
@@ -266,4 +279,6 @@ pub enum Cause {
     Restore,
     /// The next grant.
     Grant,
+    /// Its MPI rank is not waiting in a call of MPI.
+    Resident,
 }

@@ -26,6 +26,7 @@ pub struct KernelFrames {
     pub frames: Mutex<Vec<Buffer>>,
     /// Whether the run is over, so that no more will come.
     pub is_closed: AtomicBool,
+    pub computing: Mutex<Option<stencil_model::resident::Computing>>,
 }
 
 /// The newest context is valid for every unfinished step, because declarations only add to it, and

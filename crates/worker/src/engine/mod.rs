@@ -344,6 +344,16 @@ impl Engine {
         self.run.as_ref().map(|run| run.assignment())
     }
 
+    /// The rank that holds this worker up: its own if its tasks do, and none if the whole job does.
+    pub fn awaited(&self) -> Option<stencil_protocol::RankId> {
+        self.run.as_ref()?.awaited()
+    }
+
+    /// How many residents are computing, if the worker has run any.
+    pub fn computing_residents(&self) -> Option<usize> {
+        Some(self.run.as_ref()?.computing_residents()?.len())
+    }
+
     fn find_run(&mut self, is_it: impl Fn(&Run) -> bool) -> Option<&mut Run> {
         self.run.as_deref_mut().filter(|run| is_it(run))
     }

@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
 
-use stencil_model::resident::Peers;
+use stencil_model::resident::{Computing, Peers};
 use stencil_model::{Buffer, KernelError, PartitionId, Place, ResidentKernel, Task};
 use stencil_protocol::peer::Content;
 use stencil_protocol::worker::WorkerFault;
@@ -73,6 +73,10 @@ impl Peers for TaskPeers<'_> {
     fn receive(&mut self, frames: &mut Vec<Buffer>) {
         self.network.poll();
         frames.append(&mut self.context.kernel_frames.frames.lock());
+    }
+
+    fn show_computing(&mut self, computing: Computing) {
+        *self.context.kernel_frames.computing.lock() = Some(computing);
     }
 
     fn is_abandoned(&self) -> bool {

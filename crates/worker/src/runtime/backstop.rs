@@ -7,22 +7,27 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Signal, getpid, kill_process};
 use stencil_protocol::Timeouts;
+use stencil_protocol::account::SampleSlot;
 use stencil_protocol::worker::FromWorker;
 
+use super::sampler::Sampler;
 use super::shared::Shared;
 use crate::StallMeter;
 
 const INTERVAL: Duration = Duration::from_millis(25);
 
-/// Takes the steps that need no task, polls the network, reports links that keep stalling and the times for
+/// Takes the steps that need no task, polls the network, samples the cores, reports links that keep stalling and the times for
 /// which the process was stopped, and frees cores from kernels that go on after the worker has left
 /// their job. A thread cannot be stopped, so for that the process ends, and the node starts another.
-pub fn run(shared: &Arc<Shared>, timeouts: Timeouts) -> ! {
+pub fn run(shared: &Arc<Shared>, timeouts: Timeouts, sample: SampleSlot) -> ! {
+    let mut sampler = Sampler::new(sample);
     let (meter, mut overstay_began) = (PauseMeter::for_this_thread(), None);
     let (mut stalls, began) = (StallMeter::new(timeouts), Instant::now());
     loop {
+        let paused = meter.sleep(INTERVAL);
+        sampler.sample(shared, paused);
         // Shorter pauses make a machine slow rather than absent, which is for the balancer.
-        let ms = meter.sleep(INTERVAL).as_millis() as u64;
+        let ms = paused.as_millis() as u64;
         if ms >= timeouts.heartbeat_ms() {
             shared.tell_leader(FromWorker::Paused { ms });
         }

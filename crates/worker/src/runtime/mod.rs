@@ -12,6 +12,7 @@ mod links;
 mod mail;
 mod pin;
 mod report_pace;
+mod sampler;
 mod session;
 mod shared;
 mod spin_policy;
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 use stencil_model::{Iteration, KernelLoader, PartitionId};
 use stencil_net::{Access, LinkTimeouts, Mesh};
+use stencil_protocol::account::SampleSlot;
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{Incarnation, JobId, WorkerName};
 use tokio::sync::watch;
@@ -56,6 +58,8 @@ pub struct Config {
     pub loader: Arc<dyn KernelLoader>,
     /// The leader's address, as the node knows it. The worker reconnects at each change.
     pub leader: watch::Receiver<Option<String>>,
+    /// Where it gathers a sample of its cores' time, for its node.
+    pub sample: SampleSlot,
     /// Told of each task, so that a crash can be pinned on one.
     pub observer: Arc<dyn TaskObserver>,
 }
@@ -116,7 +120,7 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         })?;
     }
     let watched = shared.clone();
-    spawn("backstop".to_owned(), move || backstop::run(&watched, timeouts))?;
+    spawn("backstop".to_owned(), move || backstop::run(&watched, timeouts, config.sample))?;
     session::follow_leader(&shared, &access, config.leader).await;
     Ok(())
 }

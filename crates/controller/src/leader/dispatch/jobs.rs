@@ -125,6 +125,7 @@ impl Leader {
         }
         let (has_advanced, is_held) = (led.committer.has_advanced(), led.cap.is_holding());
         led.ledger.update(job, &led.ranks, has_advanced, is_held, now, out);
+        led.accountant.update(job, &led.ranks, has_advanced, now);
 
         let is_history_full = led.checkpoints.is_history_full(job);
         led.hosting.allow_parking(job, out);

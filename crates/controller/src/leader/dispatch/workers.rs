@@ -86,6 +86,7 @@ impl Leader {
                 report.histories.iter().for_each(|it| led.recovery.on_histories(it));
                 if led.ranks.on_report(job, &report) {
                     led.ledger.on_report(&report, worker.cores);
+                    led.accountant.on_report(rank, &worker.name.machine, report.done, now);
                     led.balancer.on_report(&report, job.run.committed);
                     led.committer.on_values(job, report.values);
                     led.committer.on_files(report.files);

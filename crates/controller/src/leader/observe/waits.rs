@@ -1,20 +1,9 @@
-//! Ranks and describes what workers say that they wait for.
+//! Describes what workers say that they wait for.
 
 use stencil_protocol::RankId;
 use stencil_protocol::worker::{Cause, Wait};
 
 use crate::state::Job;
-
-/// The lowest is nearest to the root of a delay. At one tick, what is running or queued holds up
-/// what waits for it.
-pub fn urgency(wait: &Wait) -> impl Ord + use<> {
-    let cause = match wait.cause {
-        Cause::Running | Cause::Restore => 0,
-        Cause::Core | Cause::Move(_) => 1,
-        _ => 2,
-    };
-    (wait.cause == Cause::Grant, wait.tick, cause)
-}
 
 pub fn name_of(job: &Job, rank: RankId) -> String {
     job.allocation.get(rank).map_or("a former worker".into(), |rank| rank.info.name.to_string())
@@ -28,7 +17,7 @@ pub fn describe(job: &Job, rank: RankId, wait: &Wait) -> String {
     };
     let kernel = wait.kernel.as_ref().map_or("a kernel".into(), |kernel| format!("`{kernel}`"));
     let what = match &wait.cause {
-        Cause::Running => format!("is running {kernel}"),
+        Cause::Running | Cause::Resident => format!("is running {kernel}"),
         Cause::Core => format!("waits for a core to run {kernel}"),
         Cause::Halo { field, partition: from, rank: on } => {
             format!("waits for a halo of `{field}` from partition {from} on worker {}", name(on))

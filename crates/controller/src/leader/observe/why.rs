@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use stencil_model::PartitionId;
 use stencil_protocol::client::{Outcome, Reply};
 use stencil_protocol::words::list;
-use stencil_protocol::worker::{ToWorker, Wait};
+use stencil_protocol::worker::{Cause, ToWorker, Wait};
 use stencil_protocol::{Assignment, JobId, RankId};
 
-use super::waits::{describe, name_of, urgency};
+use super::waits::{describe, name_of};
 use crate::leader::job::{Ranks, Topic};
 use crate::leader::requests::Requests;
 use crate::leader::{JobCoordinator, Output};
@@ -26,6 +27,8 @@ struct Inquiry {
     silent: BTreeSet<RankId>,
     /// The wait that is nearest to the root of the delay.
     best: Option<(RankId, Wait)>,
+    /// The MPI ranks that wait for no other, and their workers.
+    residents: BTreeMap<PartitionId, RankId>,
 }
 
 impl Inquiry {
@@ -34,6 +37,11 @@ impl Inquiry {
             _ if !self.silent.is_empty() => {
                 let names = list(self.silent.iter().map(|&id| name_of(job, id)));
                 format!("The job waits for {names}, which did not answer.")
+            }
+            _ if !self.residents.is_empty() => {
+                let name = |(id, &on)| format!("rank {id} on worker {}", name_of(job, on));
+                let names = list(self.residents.iter().map(name));
+                format!("The job waits for what the program does outside MPI, in {names}.")
             }
             Some((rank, wait)) => {
                 let (iteration, who) = (wait.iteration, describe(job, *rank, wait));
@@ -61,18 +69,20 @@ impl Inquiries {
         silent
             .iter()
             .for_each(|&rank| ranks.tell(rank, ToWorker::Explain(job.assignment(rank)), out));
-        self.0.insert(
-            conn,
-            Inquiry { job: job.id, until_ms: now_ms + TIMEOUT_MS, silent, best: None },
-        );
+        let (until_ms, residents) = (now_ms + TIMEOUT_MS, BTreeMap::new());
+        self.0.insert(conn, Inquiry { job: job.id, until_ms, silent, best: None, residents });
     }
 
     pub fn on_waits(&mut self, assignment: Assignment, waits: Vec<Wait>) {
         for inquiry in self.0.values_mut().filter(|each| each.job == assignment.job) {
             if inquiry.silent.remove(&assignment.rank) {
+                let residents = waits.iter().filter(|wait| wait.cause == Cause::Resident);
+                inquiry
+                    .residents
+                    .extend(residents.filter_map(|it| Some((it.partition?, assignment.rank))));
                 let waits = waits.iter().map(|wait| (assignment.rank, wait.clone()));
                 inquiry.best =
-                    inquiry.best.take().into_iter().chain(waits).min_by_key(|w| urgency(&w.1));
+                    inquiry.best.take().into_iter().chain(waits).min_by_key(|w| w.1.urgency());
             }
         }
     }

@@ -8,7 +8,7 @@ use stencil_protocol::words::list;
 use stencil_protocol::worker::{Cause, ProbeReply};
 use stencil_protocol::{Position, RankId};
 
-use crate::leader::observe::waits::{describe, name_of, urgency};
+use crate::leader::observe::waits::{describe, name_of};
 use crate::state::Job;
 
 /// This many rounds in a row with nothing done make a hang. Together they take longer than the
@@ -110,7 +110,7 @@ impl Watchdog {
         let waits = self.earlier.iter().filter_map(|(&id, reply)| Some((id, reply.wait.as_ref()?)));
         let unassigned = self.earlier.iter().filter(|(_, reply)| reply.wait.is_none());
         let unassigned = list(unassigned.map(|(&id, _)| name_of(job, id)));
-        let (iteration, cause) = match waits.min_by_key(|(_, wait)| urgency(wait)) {
+        let (iteration, cause) = match waits.min_by_key(|(_, wait)| wait.urgency()) {
             Some((id, wait)) if unassigned.is_empty() => {
                 (wait.iteration, format!("furthest behind is {}", describe(job, id, wait)))
             }

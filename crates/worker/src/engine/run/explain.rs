@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use stencil_model::PartitionId;
 use stencil_placement::Branch;
+use stencil_protocol::RankId;
 use stencil_protocol::worker::{
     Cause, FromWorker, KernelHistory, Loads, PartitionLoad, RunningTask, Wait,
 };
@@ -78,8 +79,29 @@ impl Run {
     }
 
     pub fn tell_waits(&mut self) {
-        let waits = self.waits();
+        let mut waits = self.waits();
+        let residents = self.computing_residents().into_iter().flatten().take(WAITS_MAX);
+        let own = Wait { cause: Cause::Resident, ..self.own_wait() };
+        waits.extend(residents.map(|id| Wait { partition: Some(id), ..own.clone() }));
         self.outbox.tell(|assignment| FromWorker::Waits(assignment, waits));
+    }
+
+    pub fn computing_residents(&self) -> Option<Vec<PartitionId>> {
+        self.context.kernel_frames.computing.lock().as_ref().map(|list| list())
+    }
+
+    /// The rank that the hindmost partition waits for. A wait for a reduction's total or for a grant
+    /// is for no one rank, and the worker does not know whom residents wait for.
+    pub fn awaited(&self) -> Option<RankId> {
+        match self.waits().into_iter().min_by_key(Wait::urgency)?.cause {
+            Cause::Halo { rank, .. } | Cause::Move(rank) => Some(rank),
+            Cause::Reduction(rank) => match &self.unroller.branch {
+                Branch::Inside { children, .. } if children.contains(&rank) => Some(rank),
+                _ => None,
+            },
+            Cause::Grant => None,
+            _ => self.computing_residents().is_none().then_some(self.assignment().rank),
+        }
     }
 
     /// Whether the run can make progress without another message.

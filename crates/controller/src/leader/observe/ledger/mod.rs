@@ -86,12 +86,7 @@ impl Ledger {
         self.closed + unseen + self.open.split(&self.efforts(), &mut { self.baseline })
     }
 
-    /// The share of a rank's time that went to tasks lately.
-    pub fn busy(&self, rank: RankId) -> f32 {
-        self.accounts.get(&rank).map_or(0.0, |account| account.busy)
-    }
-
-    /// The largest such share of any rank.
+    /// The largest share of its time that any rank has spent in tasks lately.
     ///
     /// A window lasts until its grants are done, which takes minutes if blocks slow down. The one
     /// before then says nothing, so a replay, whose commits end no stall, goes by the open one.
