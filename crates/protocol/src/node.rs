@@ -50,6 +50,8 @@ pub enum FromNode {
     Page(PackId, Bytes),
     /// It has been told to stop, and waits for [`ToNode::MayStop`].
     Leaving,
+    /// In place of a heartbeat: what its workers have done lately.
+    Samples(Vec<account::Sample>),
 }
 
 /// A process whose output the node captures.
