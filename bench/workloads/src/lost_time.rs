@@ -61,7 +61,7 @@ impl std::fmt::Display for LostTime {
             (self.control, "no grant"),
             (self.imbalance, "imbalance"),
             (self.checkpoints_and_moves, "checkpoints and moves"),
-            (self.network, "network"),
+            (self.network, "waiting"),
         ];
         losses.sort_by(|a, b| b.0.total_cmp(&a.0));
         let shown = losses.iter().filter(|loss| loss.0 >= 0.0005);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use stencil_client::model::PartitionId;
 use stencil_client::protocol::status::{Event, EventKind};
-use stencil_client::protocol::status_snapshot::{Known, Map, StatusSnapshot};
+use stencil_client::protocol::status_snapshot::{Map, StatusSnapshot};
 use stencil_client::{Cluster, Status};
 
 /// A page asks once a second. This is a little less, so that each request gets a fresh answer.
@@ -88,9 +88,8 @@ impl Feed {
         let job = self.job(name)?;
         let mut record = job.record.lock();
         record.refresh(STATUS_SNAPSHOT_AGE_MAX, |kept| {
-            let known =
-                kept.as_ref().map(|kept| Known { wants_account: true, ..kept.latest.known });
-            let status_snapshot = self.cluster.status_snapshot(name, known)?;
+            let status_snapshot =
+                self.cluster.status_snapshot(name, kept.as_ref().map(|kept| kept.latest.known))?;
             let same =
                 kept.take().filter(|kept| kept.latest.known.job == status_snapshot.known.job);
             *kept = Some(Record::extend(same, status_snapshot));

@@ -132,6 +132,11 @@ def test_it_shows_a_job_through_a_move_a_crash_a_failover_and_a_stall(cluster, p
             # Loads come worker by worker, and are blank for a moment when the map changes.
             wait_for(lambda: colours(page, "#owners") >= 4 and colours(page, "#loads") >= 10)
 
+            machines = page.locator("#machines")
+            wait_for(lambda: machines.bounding_box()["height"] == 118)  # Four rows
+            machines.hover(position={"x": 20, "y": 28})
+            expect(page.locator("#tip")).to_have_text(re.compile(r"^m\d, in all: .*% computing"))
+
             cluster.ask("move", NAME, "--count", "3")
             expect(page.locator("#events")).to_contain_text("a user asked for it")
             os.kill(cluster.find(role="worker")["pid"], signal.SIGKILL)
@@ -201,8 +206,7 @@ def test_it_draws_1200_workers_and_24000_partitions(cluster, page, grid):
 
     def enlarge(route):
         job = route.fetch().json()
-        busy = {name: 500 + ids[0] % 499 for name, ids in shares}
-        route.fulfill(json=job | {"map": "v", "busy": busy, "loads_us": list(range(1, 24001))})
+        route.fulfill(json=job | {"map": "v", "loads_us": list(range(1, 24001))})
 
     page.route("**/api/job?*", enlarge)
     big = {"version": "v", "grid": grid, "shares": shares}

@@ -14,7 +14,7 @@ pub struct Usage {
     pub held_us: u64,
     /// In kernels.
     pub computing_us: u64,
-    /// Idle while their worker sent a checkpoint, or had more for a link than that would take.
+    /// Idle while their worker sent a checkpoint and had nothing granted, or while a link was full.
     pub sending_us: u64,
     /// Idle otherwise.
     pub waiting_us: u64,
@@ -87,7 +87,7 @@ pub struct Account {
 pub struct Limit {
     /// For its tasks, each run once, and spread evenly over its cores.
     pub tasks_us: u64,
-    /// For its saves, each at the sum of the rates at which machines stored it.
+    /// For its saves, at the sum of the rates at which machines stored the fastest one.
     pub saves_us: u64,
 }
 
@@ -138,7 +138,7 @@ pub struct Phase {
     pub bytes: u64,
     /// Of all the machines, until 90% had finished.
     pub usage: Usage,
-    /// The last few to finish, the very last first, and what set each apart.
+    /// The last few to finish, the very last first, and what set each apart from the median one.
     pub last: Vec<(MachineName, String)>,
 }
 
@@ -149,7 +149,8 @@ pub struct MachineAccount {
     pub name: MachineName,
     /// Over the whole account.
     pub usage: Usage,
-    /// The few that it waited for longest, and for how many core-microseconds.
+    /// The few that it waited for longest, and for how many core-microseconds, if over 1% of its time.
+    /// Its own name stands for its own tasks.
     pub waited_for: Vec<(MachineName, u64)>,
     /// The job's last minutes in equal columns, if it is among the first machines.
     pub series: Vec<Usage>,

@@ -20,8 +20,6 @@ pub struct Known {
     pub loads: u64,
     /// The index of the next event.
     pub events: u64,
-    /// Set by an asker that wants the job's account too.
-    pub wants_account: bool,
 }
 
 /// A close look at one job.
@@ -35,7 +33,7 @@ pub struct StatusSnapshot {
     pub status: JobStatus,
     /// Where its core-time went in the last second or so.
     pub recent: CoreTime,
-    /// Where its time has gone, if that was wanted and the job has run under this leader.
+    /// Where its time has gone, if it has run under this leader. A first snapshot leaves it out.
     pub account: Option<account::Account>,
     /// The kernels, the costliest first. Their times are from the workers that have answered
     /// since somebody began to watch.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use stencil_client::words::size;
-use stencil_protocol::status_snapshot::{KernelTime, Known, WorkerMemory};
+use stencil_protocol::status_snapshot::{KernelTime, WorkerMemory};
 
 use super::options::JobArg;
 use crate::{Context, Result, table};
@@ -25,7 +25,7 @@ pub(crate) fn run(job: JobArg, context: &Context) -> Result<()> {
     let cluster = cluster.with_timeout(SNAPSHOT_TIMEOUT);
     let snapshot = cluster.status_snapshot(&job.name, None).and_then(|first| {
         std::thread::sleep(ANSWER_DELAY);
-        cluster.status_snapshot(&job.name, Some(Known { wants_account: true, ..first.known }))
+        cluster.status_snapshot(&job.name, Some(first.known))
     });
     let (account, kernels, memory) =
         &snapshot.map(|it| (it.account, it.kernels, it.memory)).unwrap_or_default();

@@ -1,5 +1,6 @@
 //! The controller's logic, with a fake log and scripted peers.
 
+mod account;
 mod cap;
 mod commits;
 mod confirmation;

@@ -97,6 +97,16 @@ fn a_healthy_node_only_beats() {
 }
 
 #[test]
+fn samples_take_the_place_of_one_heartbeat() {
+    let (mut rig, sample) = (Rig::led(), Sample::default());
+    (0..2).for_each(|_| rig.node.on_sample(sample.clone()));
+    let actions = rig.pass_with(10_000, healthy);
+    let samples = Action::Send(CallId(0), FromNode::Samples(vec![sample; 2]));
+    assert_eq!(count(&actions, |action| *action == samples), 1);
+    assert_eq!(count(&actions, |action| matches!(action, Action::Send(..))), 50);
+}
+
+#[test]
 fn a_silent_leader_is_kept_until_another_answers() {
     let mut rig = Rig::led();
     let actions = rig.pass(1000);

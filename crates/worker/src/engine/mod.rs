@@ -344,8 +344,9 @@ impl Engine {
         self.run.as_ref().map(|run| run.assignment())
     }
 
-    /// The rank that holds this worker up: its own if its tasks do, and none if the whole job does.
-    pub fn awaited(&self) -> Option<stencil_protocol::RankId> {
+    /// `None` if nothing is granted. Otherwise the rank that the hindmost partition waits for: this
+    /// one if its own tasks hold it up, and none if all do, as for a reduction's total.
+    pub fn awaited(&self) -> Option<Option<stencil_protocol::RankId>> {
         self.run.as_ref()?.awaited()
     }
 

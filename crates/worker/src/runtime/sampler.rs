@@ -19,7 +19,7 @@ pub struct Sampler {
     sampled: Instant,
     next_look: Instant,
     /// As of the last look.
-    awaited: Option<RankId>,
+    awaited: Option<Option<RankId>>,
 }
 
 impl Sampler {
@@ -31,7 +31,6 @@ impl Sampler {
     pub fn sample(&mut self, shared: &Arc<Shared>, paused: Duration) {
         let span = std::mem::replace(&mut self.sampled, Instant::now()).elapsed();
         let (cores, in_kernels) = (shared.board.cores(), shared.activity.jobs().count());
-        let is_sending = shared.is_sending();
         let Some((job, computing)) = shared.with(|state| {
             let (job, began) = (state.engine.assignment()?.job, Instant::now());
             let computing = state.engine.computing_residents().unwrap_or(in_kernels).min(cores);
@@ -43,6 +42,7 @@ impl Sampler {
         }) else {
             return;
         };
+        let is_sending = shared.is_sending(self.awaited.is_some());
         let us = |time: Duration, cores: usize| time.as_micros() as u64 * cores as u64;
         let awake = span.saturating_sub(paused);
         let Ok(mut kept) = self.sample.lock() else { return };
@@ -53,7 +53,7 @@ impl Sampler {
         usage.computing_us += us(awake, computing);
         let idle_us = us(awake, cores - computing);
         *(if is_sending { &mut usage.sending_us } else { &mut usage.waiting_us }) += idle_us;
-        if let Some(rank) = self.awaited.filter(|_| !is_sending) {
+        if let Some(rank) = self.awaited.flatten().filter(|_| !is_sending) {
             *awaited_us.entry(rank).or_default() += idle_us;
         }
     }

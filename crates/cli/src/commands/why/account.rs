@@ -24,7 +24,16 @@ pub(super) fn render(account: &Account) -> String {
     );
     let skipped = phases.len().saturating_sub(PHASES_MAX);
     let shown = || phases.iter().take(1).chain(phases.iter().skip(1 + skipped));
-    let header = ["PHASE", "BEGAN", "HALF", "90%", "LAST", "ENDED", USES, "THE LAST WAS"];
+    let header = [
+        "PHASE",
+        "BEGAN",
+        "HALF",
+        "90%",
+        "LAST",
+        "ENDED",
+        USES,
+        "THE LAST, AGAINST THE MEDIAN MACHINE",
+    ];
     let phases = table::render(header, shown().map(phase_row));
     let header = ["MACHINE", "WAITING CAUSED", USES, "SENT", "WAITED FOR"];
     let machines = table::render(header, machines.iter().take(MACHINES_MAX).map(machine_row));

@@ -80,8 +80,6 @@ impl Leader {
         self.complete(state, &mut status);
         let JobCoordinator { load_cache, ledger, ranks, accountant, is_inherited, .. } =
             self.jobs.get(job.id)?;
-        let account = known.filter(|known| known.wants_account);
-        let account = account.and_then(|_| accountant.describe(ledger.total(), !is_inherited));
         let known = known.filter(|known| known.job == job.id);
         let map = (job.attempt, job.placement.epoch(), job.run.structure.partitions().len() as u64);
         let term = self.out.term();
@@ -92,7 +90,6 @@ impl Leader {
                 map,
                 loads: load_cache.count(),
                 events: job.events.next(),
-                wants_account: false,
             },
             time_ms: self.now.wall_ms,
             status,
@@ -105,7 +102,7 @@ impl Leader {
                 || self.exports.is_busy_with(job.id),
             older_checkpoints: older_checkpoints(job),
             recent: ledger.recent(),
-            account,
+            account: known.and_then(|_| accountant.describe(ledger.total(), !is_inherited)),
             kernels: load_cache.kernels(),
             memory: load_cache.memory(job, ranks),
             map: (job.run.placed && known.is_none_or(|known| known.map != map))

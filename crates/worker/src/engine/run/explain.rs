@@ -90,18 +90,17 @@ impl Run {
         self.context.kernel_frames.computing.lock().as_ref().map(|list| list())
     }
 
-    /// The rank that the hindmost partition waits for. A wait for a reduction's total or for a grant
-    /// is for no one rank, and the worker does not know whom residents wait for.
-    pub fn awaited(&self) -> Option<RankId> {
-        match self.waits().into_iter().min_by_key(Wait::urgency)?.cause {
+    /// See [`Engine::awaited`](crate::Engine::awaited). The worker does not know whom residents wait for.
+    pub fn awaited(&self) -> Option<Option<RankId>> {
+        Some(match self.waits().into_iter().min_by_key(Wait::urgency)?.cause {
             Cause::Halo { rank, .. } | Cause::Move(rank) => Some(rank),
             Cause::Reduction(rank) => match &self.unroller.branch {
                 Branch::Inside { children, .. } if children.contains(&rank) => Some(rank),
                 _ => None,
             },
-            Cause::Grant => None,
+            Cause::Grant => return None,
             _ => self.computing_residents().is_none().then_some(self.assignment().rank),
-        }
+        })
     }
 
     /// Whether the run can make progress without another message.

@@ -138,7 +138,11 @@ impl Machines {
             for &(second, usage) in machine.series.iter().take_while(|_| place < SERIES_MAX) {
                 series[((second - first) * columns / seconds) as usize] += usage;
             }
-            let waited_for = machine.waited_for.iter().filter(|it| it.1 > 0).take(NAMED_MAX);
+            let waited_for = machine
+                .waited_for
+                .iter()
+                .filter(|it| it.1 > machine.total.held_us / 100)
+                .take(NAMED_MAX);
             let waited_for = waited_for.cloned().collect();
             MachineAccount { name: name.clone(), usage: machine.total, waited_for, series }
         };

@@ -40,7 +40,9 @@ pub struct Accountant {
     open: BTreeMap<PhaseKind, Timing>,
     undescribed: VecDeque<Timing>,
     phases: VecDeque<Phase>,
-    saves_limit_us: u64,
+    /// What all the acknowledged saves have stored, and the bytes a microsecond of the fastest.
+    saved_bytes: f64,
+    save_rate_max: f64,
     /// How far all ranks have come, the iteration there, and since when they have owed more.
     finished: Position,
     iteration: u64,
@@ -151,7 +153,8 @@ impl Accountant {
         (timing.phase.ended_us, timing.phase.is_complete) = (self.now_us - began_us, is_complete);
         let steps = self.iteration.saturating_sub(self.stretch.1);
         if kind != PhaseKind::Steps {
-            self.saves_limit_us += if is_complete { timing.limit_us() } else { 0 };
+            self.saved_bytes += if is_complete { timing.phase.bytes as f64 } else { 0.0 };
+            self.save_rate_max = self.save_rate_max.max(timing.rate());
             self.undescribed.push_back(timing);
         } else if is_complete && steps > 0 {
             self.stretches.0.iter_mut().zip(timing.times()).for_each(|(sum, us)| *sum += us);
@@ -192,7 +195,7 @@ impl Accountant {
             began_ms: self.began?.1,
             took_us,
             is_whole,
-            limit: Limit { tasks_us, saves_us: self.saves_limit_us },
+            limit: Limit { tasks_us, saves_us: (self.saved_bytes / self.save_rate_max) as u64 },
             steps: Steps { count, typical_us: step_us(50), slowest_us: step_us(99) },
             phases: [self.steps()].into_iter().chain(self.phases.clone()).chain(latest).collect(),
             machines: self.machines.describe(),

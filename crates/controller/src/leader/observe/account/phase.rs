@@ -13,9 +13,10 @@ use super::machines::{Machine, Machines, NAMED_MAX};
 /// A sample reaches the leader about this long after the middle of the time that it covers.
 const SAMPLE_LAG_US: u64 = 400_000;
 /// A machine stands out if a use takes this much more of its time than of the median machine's, or
-/// if it stored this many times as much.
-const SHARE_EXCESS_MIN: f64 = 0.1;
-const BYTES_RATIO_MIN: f64 = 1.25;
+/// if it had this many times as much to hold.
+const EXCESS_PERCENT_MIN: u64 = 10;
+const RATIO_MIN: f64 = 1.25;
+const USES: [&str; 4] = ["its CPU was stolen", "it computed", "it sent", "its disk was busy"];
 
 /// What ends a phase.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,10 +62,9 @@ impl Timing {
         [50, 90, 100].map(|percent| percentile(self.finished.values().map(|it| it.0), percent))
     }
 
-    /// How long a save would have taken, had each machine stored at its own rate until all was done.
-    pub fn limit_us(&self) -> u64 {
-        let rates = self.finished.values().map(|&(us, bytes)| bytes as f64 / us.max(1) as f64);
-        (self.phase.bytes as f64 / rates.sum::<f64>()) as u64
+    /// The bytes that the machines would store in a microsecond, if none ran out of work.
+    pub fn rate(&self) -> f64 {
+        self.finished.values().map(|&(us, bytes)| bytes as f64 / us.max(1) as f64).sum()
     }
 
     /// It visits only the machines that took part.
@@ -92,28 +92,40 @@ fn percentile(values: impl Iterator<Item = u64>, percent: usize) -> u64 {
     values.get((values.len() * percent).div_ceil(100).saturating_sub(1)).copied().unwrap_or(0)
 }
 
-/// Says what sets each of the first few parts apart from the median one.
+/// Says what sets each of the first few parts apart from the median one. If nothing does, it was held
+/// up by another, as a machine is that stores the packs of a slow one.
 pub(super) fn explain_first(parts: &[Part<'_>]) -> Vec<(MachineName, String)> {
-    let median = |of: &dyn Fn(&Part<'_>) -> u64| percentile(parts.iter().map(of), 50);
-    let partitions = |part: &Part<'_>| part.machine.map_or(0, |it| it.partitions as u64);
-    let percents = |Part { usage: it, .. }: &Part<'_>| {
-        [it.stolen_us, it.computing_us, it.sending_us, it.disk_us].map(|us| 100.0 * it.share(us))
-    };
-    let usual = [0, 1, 2, 3].map(|index| median(&|part| percents(part)[index].round() as u64));
-    let (bytes, held) = (median(&|part| part.bytes), median(&partitions));
+    let usual =
+        [0, 1, 2, 3, 4, 5].map(|at| percentile(parts.iter().map(|it| it.figures()[at]), 50));
+    let worst = parts.iter().max_by_key(|it| it.usage.caused_us);
+    let culprit =
+        worst.and_then(|it| Some(format!("it waited for {}: {}", it.name, it.oddities(usual)?)));
     let explain = |part: &Part<'_>| {
-        let computed = format!("it computed, with {} partitions against {held},", partitions(part));
-        let uses = ["its CPU was stolen", &computed, "it was sending", "its disk was busy"];
-        let uses = uses.into_iter().zip(percents(part)).zip(usual);
-        let uses = uses.filter(|&((_, own), usual)| own >= usual as f64 + 100.0 * SHARE_EXCESS_MIN);
-        let mut reasons = Vec::from_iter(uses.map(|((what, own), usual)| {
-            format!("{what} for {own:.0}% of the time, against {usual}% on the median machine")
-        }));
-        if part.bytes as f64 > bytes as f64 * BYTES_RATIO_MIN {
-            reasons.push(format!("it stored {}, against {}", size(part.bytes), size(bytes)));
-        }
-        let waited = "it did as the median machine, and otherwise waited";
-        (part.name.clone(), if reasons.is_empty() { waited.into() } else { reasons.join("; ") })
+        let why = part.oddities(usual).or(culprit.clone());
+        (part.name.clone(), why.unwrap_or("no machine stood out".into()))
     };
     parts.iter().take(NAMED_MAX).map(explain).collect()
+}
+
+impl Part<'_> {
+    /// Its percentages of [`USES`], its partitions, and its bytes.
+    fn figures(&self) -> [u64; 6] {
+        let Usage { stolen_us, computing_us, sending_us, disk_us, .. } = self.usage;
+        let percent = |us| (100.0 * self.usage.share(us).min(1.0)).round() as u64;
+        let [a, b, c, d] = [stolen_us, computing_us, sending_us, disk_us].map(percent);
+        [a, b, c, d, self.machine.map_or(0, |it| it.partitions as u64), self.bytes]
+    }
+
+    /// Those of its figures that are well above the `usual` ones, in words.
+    fn oddities(&self, usual: [u64; 6]) -> Option<String> {
+        let describe = |(at, (own, usual)): (usize, (u64, u64))| match at {
+            0..4 => (own >= usual + EXCESS_PERCENT_MIN)
+                .then(|| format!("{} for {own}% of the time, against {usual}%", USES[at])),
+            _ if own as f64 <= usual as f64 * RATIO_MIN => None,
+            4 => Some(format!("it had {own} partitions, against {usual}")),
+            _ => Some(format!("it stored {}, against {}", size(own), size(usual))),
+        };
+        let all = self.figures().into_iter().zip(usual).enumerate().filter_map(describe);
+        all.reduce(|text, more| format!("{text}; {more}"))
+    }
 }
