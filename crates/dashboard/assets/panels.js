@@ -3,7 +3,7 @@
 import { $, clock, count, duration, element, micros, number, percent, rounded, say, size } from "./tools.js";
 
 const LOSSES = [
-  ["network", "network", "Waiting", "for halos, reductions and earlier tasks"],
+  ["network", "network", "Waiting", "for halos and earlier tasks"],
   ["imbalance", "imbalance", "Imbalance", "idle while the busiest worker works"],
   ["control", "control", "No grant", "waiting for the driver or the controller"],
   ["checkpoints_and_moves", "checkpoint", "Checkpoints, moves", "the slowdown while one is in flight"],

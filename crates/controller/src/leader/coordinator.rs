@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_balancer::Balancer;
+use stencil_protocol::node::FromNode;
 use stencil_protocol::status::Traffic;
-use stencil_protocol::{ConfirmationId, JobId};
+use stencil_protocol::{ConfirmationId, JobId, MachineName};
 
-use super::Output;
 use super::checkpoint::Checkpointer;
 use super::checkpoint::cap::LostWorkCap;
 use super::checkpoint::record::RecordKeeper;
@@ -18,6 +18,7 @@ use super::observe::ledger::Ledger;
 use super::observe::load_cache::LoadCache;
 use super::observe::printing::Transcript;
 use super::recovery::{Recovery, SlowEviction};
+use super::{Clock, Output};
 use crate::state::Job;
 use crate::{ConnId, State};
 
@@ -111,9 +112,23 @@ impl Jobs {
         self.coordinators.entry(id).or_default()
     }
 
-    /// A job's accountant, whose news gives the job nothing to do.
-    pub fn accountant(&mut self, id: JobId) -> Option<&mut Accountant> {
-        Some(&mut self.coordinators.get_mut(&id)?.accountant)
+    /// Tells accountants what a node has said. That gives their jobs nothing to do.
+    pub fn account_for(
+        &mut self,
+        state: &State,
+        machine: &MachineName,
+        news: &FromNode,
+        now: Clock,
+    ) {
+        if let FromNode::Stored(pack, bytes) = *news
+            && let Some(led) = self.coordinators.get_mut(&pack.job)
+        {
+            led.accountant.on_stored(machine, pack, bytes, now);
+        }
+        let FromNode::Samples(samples) = news else { return };
+        for (job, sample) in samples.iter().filter_map(|it| Some((state.job(it.job)?, it))) {
+            self.coordinators.entry(job.id).or_default().accountant.on_sample(job, machine, sample);
+        }
     }
 
     pub fn take_dirty(&mut self) -> BTreeSet<JobId> {
@@ -129,7 +144,7 @@ impl Jobs {
     pub fn forget_ended(&mut self, state: &State) {
         self.coordinators.retain(|&id, it| it.driver.conn().is_some() || state.job(id).is_some());
         for job in state.ended.iter().rev().skip(ENDED_ACCOUNTS_MAX) {
-            self.accountant(job.id).map(std::mem::take);
+            self.coordinators.entry(job.id).and_modify(|it| it.accountant = Accountant::default());
         }
     }
 

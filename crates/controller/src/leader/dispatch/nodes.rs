@@ -25,20 +25,10 @@ impl Leader {
         self.inventory.on_message(&machine, &message, now);
         self.health.on_heard(&machine, None, now);
         self.registry.on_message(&machine, &message, now);
-        if let FromNode::Stored(pack, bytes) = message
-            && let Some(accountant) = self.jobs.accountant(pack.job)
-        {
-            accountant.on_stored(&machine, pack, bytes, self.now);
-        }
+        self.jobs.account_for(state, &machine, &message, self.now);
         let worker = |index| WorkerName { machine: machine.clone(), index };
         match message {
             FromNode::Workers(_) => self.drop_ended_workers(state, &machine),
-            FromNode::Samples(samples) => samples.into_iter().for_each(|sample| {
-                let led = state.job(sample.job).zip(self.jobs.accountant(sample.job));
-                if let Some((job, accountant)) = led {
-                    accountant.on_sample(job, &machine, sample);
-                }
-            }),
             FromNode::WorkerEnded(process, end) => {
                 self.drop_ended_workers(state, &machine);
                 let name = worker(process.index);

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use machines::Machines;
 use phase::{Goal, Part, Timing, explain_first};
-use stencil_protocol::account::{Account, Limit, Phase, PhaseKind, Sample, Steps};
+use stencil_protocol::account::{Account, Limit, Phase, PhaseKind, Sample, Steps, Usage};
 use stencil_protocol::{Attempt, CoreTime, MachineName, PackId, Position, RankId};
 
 use crate::leader::Clock;
@@ -56,16 +56,17 @@ pub struct Accountant {
 }
 
 impl Accountant {
-    pub fn on_sample(&mut self, job: &Job, machine: &MachineName, mut sample: Sample) {
+    pub fn on_sample(&mut self, job: &Job, machine: &MachineName, sample: &Sample) {
         let ranks = job.allocation.ranks_on(machine);
         let held = Vec::from_iter(ranks.map(|(id, _)| job.placement.partitions(id).len()));
         if self.attempt.is_some() && !held.is_empty() {
             // Each of the machine's workers is told all that the machine sent.
-            sample.usage.sent_bytes /= held.len() as u64;
+            let usage =
+                Usage { sent_bytes: sample.usage.sent_bytes / held.len() as u64, ..sample.usage };
             let machine_of = |rank| Some(&job.allocation.get(rank)?.info.name.machine);
-            let awaited = sample.awaited_us.into_iter();
-            let awaited = awaited.filter_map(|(rank, us)| Some((machine_of(rank)?, us)));
-            self.machines.add((machine, held.iter().sum()), sample.usage, awaited);
+            let awaited = sample.awaited_us.iter();
+            let awaited = awaited.filter_map(|(&rank, &us)| Some((machine_of(rank)?, us)));
+            self.machines.add((machine, held.iter().sum()), usage, awaited);
         }
     }
 

@@ -97,12 +97,20 @@ fn percentile(values: impl Iterator<Item = u64>, percent: usize) -> u64 {
 pub(super) fn explain_first(parts: &[Part<'_>]) -> Vec<(MachineName, String)> {
     let usual =
         [0, 1, 2, 3, 4, 5].map(|at| percentile(parts.iter().map(|it| it.figures()[at]), 50));
-    let worst = parts.iter().max_by_key(|it| it.usage.caused_us);
-    let culprit =
-        worst.and_then(|it| Some(format!("it waited for {}: {}", it.name, it.oddities(usual)?)));
+    let worst =
+        parts.iter().max_by_key(|it| it.usage.caused_us).filter(|it| it.usage.caused_us > 0);
     let explain = |part: &Part<'_>| {
-        let why = part.oddities(usual).or(culprit.clone());
-        (part.name.clone(), why.unwrap_or("no machine stood out".into()))
+        let other = worst.filter(|it| it.name != part.name);
+        let why =
+            match (part.oddities(usual), other.and_then(|it| Some((it.name, it.oddities(usual)?))))
+            {
+                (Some(own), Some((other, _))) => {
+                    format!("{own}; but {other} caused the most waiting")
+                }
+                (None, Some((other, why))) => format!("it waited for {other}: {why}"),
+                (own, None) => own.unwrap_or("nothing stood out".into()),
+            };
+        (part.name.clone(), why)
     };
     parts.iter().take(NAMED_MAX).map(explain).collect()
 }

@@ -1,7 +1,7 @@
 //! Samples and finishes that are made up, with no clock.
 
 use stencil_protocol::CheckpointId;
-use stencil_protocol::account::{SERIES_SECONDS, Usage};
+use stencil_protocol::account::SERIES_SECONDS;
 
 use super::*;
 
@@ -117,7 +117,7 @@ fn a_phase_has_its_percentiles_and_the_usage_until_most_had_finished() {
     let phase = save(&run(10, 20, |_| (busy(0), vec![])), 1 << 20);
     assert_eq!([phase.half_us, phase.most_us, phase.last_us], [5, 9, 10].map(|s| s * SECOND_US));
     assert_eq!((phase.bytes, phase.usage.held_us), (10 << 20, 10 * 10 * SECOND_US));
-    assert_eq!(phase.last, [0, 1, 2].map(|it| (name(it), "no machine stood out".into())));
+    assert_eq!(phase.last, [0, 1, 2].map(|it| (name(it), "nothing stood out".into())));
 }
 
 #[test]
@@ -127,5 +127,6 @@ fn the_last_machine_is_last_for_its_own_reason_or_for_anothers() {
     let stolen = "its CPU was stolen for 50% of the time, against 0%";
     assert_eq!(save(&with(0), 1 << 20).last[0].1, stolen);
     assert_eq!(save(&with(6), 1 << 20).last[0].1, format!("it waited for m6: {stolen}"));
-    assert_eq!(save(&with(6), 2 << 20).last[0].1, "it stored 2.00 MiB, against 1.00 MiB");
+    let both = "it stored 2.00 MiB, against 1.00 MiB; but m6 caused the most waiting";
+    assert_eq!(save(&with(6), 2 << 20).last[0].1, both);
 }
