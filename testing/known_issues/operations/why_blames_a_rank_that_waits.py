@@ -24,8 +24,14 @@ def case() -> str | None:
     Process(STENCIL, "mpicc", write("model.c", SOURCE), "-o", "model").finish().checked()
     cluster.start("mpirun", "-n", 2, "--name", "sea", "./model")
     need(until(Path("asleep").exists, 120), "the program did not start")
-    said = cluster.run("why", "sea").checked().out
-    return None if "rank 1" in said else f"it does not name the rank that sleeps: {said}"
+
+    def why() -> str:
+        return cluster.run("why", "sea").checked().out
+
+    # Rank 0 may not have come to the barrier yet.
+    if until(lambda: "outside MPI, in rank 1 on" in why(), 120):
+        return None
+    return f"it does not name the rank that sleeps, and no other: {why()}"
 
 
 main(case)
