@@ -37,6 +37,19 @@ fn a_save_names_the_machine_whose_disk_was_last() {
 }
 
 #[test]
+fn a_pause_for_a_save_is_no_part_of_the_steps() {
+    let (mut world, mut driver) = running(3, |_| ());
+    world.machines[1].unsynced = Some(Vec::new());
+    driver.run(&mut world, 2000);
+    let usage = Usage { held_us: 900, sending_us: 900, ..Usage::default() };
+    let sample = Sample { job: JobId(0), usage, ..Sample::default() };
+    world.node_says(0, FromNode::Samples(vec![sample]));
+    world.run(1000);
+    let Account { phases, machines, .. } = account(&mut world).unwrap();
+    assert_eq!((phases[0].usage, machines[0].usage), (Usage::default(), usage));
+}
+
+#[test]
 fn steps_are_timed_and_a_rollback_is_a_phase() {
     let (mut world, mut driver) = running(4, |_| ());
     let before = account(&mut world).unwrap().steps.count;

@@ -29,7 +29,7 @@ pub struct Machines {
 #[derive(Default)]
 pub struct Machine {
     pub total: Usage,
-    /// The part of that in which the job had work granted.
+    /// The part of that in which the job was neither recovering nor paused for a save.
     pub stepping: Usage,
     /// As of its latest sample.
     pub partitions: usize,

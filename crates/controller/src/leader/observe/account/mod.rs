@@ -12,7 +12,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use machines::Machines;
-use phase::{Goal, Part, Timing, explain_first};
+use phase::{Goal, Part, SAMPLE_LAG_US, Timing, explain_first};
 use stencil_protocol::account::{Account, Limit, Phase, PhaseKind, Sample, Steps, Usage};
 use stencil_protocol::{Attempt, CoreTime, MachineName, PackId, Position, RankId};
 
@@ -37,6 +37,8 @@ pub struct Accountant {
     now_us: u64,
     attempt: Option<Attempt>,
     machines: Machines,
+    /// A second that ends before this has samples of a recovery, or of a pause for a save.
+    stepping_from_us: u64,
     open: BTreeMap<PhaseKind, Timing>,
     undescribed: VecDeque<Timing>,
     phases: VecDeque<Phase>,
@@ -100,8 +102,13 @@ impl Accountant {
         self.began.get_or_insert((now.us, now.wall_ms));
         self.now_us = self.time(now);
         let is_owed = ranks.watermark().is_some();
+        let is_open = |kind| self.open.contains_key(&kind);
+        if is_open(PhaseKind::Recovery) || (is_open(PhaseKind::Save) && !is_owed) {
+            self.stepping_from_us = self.now_us + SECOND_US + SAMPLE_LAG_US;
+        }
         // The last second of a job ends with it.
-        self.machines.advance_to(self.now_us / SECOND_US + u64::from(attempt.is_none()), is_owed);
+        let second = self.now_us / SECOND_US + u64::from(attempt.is_none());
+        self.machines.advance_to(second, self.now_us >= self.stepping_from_us);
         if attempt != before {
             (self.finished, self.owed_since_us) = (run.committed, None);
             self.iteration = run.committed_mark.iteration.0;

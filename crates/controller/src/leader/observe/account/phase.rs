@@ -11,7 +11,7 @@ use super::SECOND_US;
 use super::machines::{Machine, Machines, NAMED_MAX};
 
 /// A sample reaches the leader about this long after the middle of the time that it covers.
-const SAMPLE_LAG_US: u64 = 400_000;
+pub(super) const SAMPLE_LAG_US: u64 = 400_000;
 /// A machine stands out if a use takes this much more of its time than of the median machine's, or
 /// if it had this many times as much to hold.
 const EXCESS_PERCENT_MIN: u64 = 10;
