@@ -57,7 +57,7 @@ fn phase_row(phase: &Phase) -> [String; 8] {
     let [began, half, most, last, ended] =
         [began_us, half_us, most_us, last_us, ended_us].map(time);
     let ended = if phase.is_complete { ended } else { "unfinished".into() };
-    let why = table::optional(phase.last.first().map(|(name, why)| format!("{name}: {why}")));
+    let why = table::optional(phase.last.first().map(|(name, why)| format!("{name}  {why}")));
     [format!("{kind:?}").to_lowercase(), began, half, most, last, ended, uses(&phase.usage), why]
 }
 

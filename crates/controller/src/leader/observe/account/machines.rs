@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
 use std::ops::RangeInclusive;
 
 use stencil_protocol::MachineName;
@@ -19,6 +20,9 @@ pub(super) const NAMED_MAX: usize = 3;
 const SERIES_MAX: usize = 48;
 const COLUMNS_MAX: u64 = 120;
 
+/// For whom a machine has waited and for how long, the longest first.
+pub type Waits = Vec<(MachineName, u64)>;
+
 #[derive(Default)]
 pub struct Machines {
     all: BTreeMap<MachineName, Machine>,
@@ -32,13 +36,12 @@ pub struct Machine {
     /// The part of that in which the job was neither recovering nor paused for a save.
     pub stepping: Usage,
     /// As of its latest sample.
-    pub partitions: usize,
+    pub partitions: u64,
     /// The seconds that are over, by their numbers.
     series: VecDeque<(u64, Usage)>,
-    /// For whom it has waited, the longest first.
-    pub waited_for: Vec<(MachineName, u64)>,
+    pub waited_for: Waits,
     open: Usage,
-    open_awaited: BTreeMap<MachineName, u64>,
+    open_awaited: Waits,
 }
 
 impl Machine {
@@ -49,15 +52,13 @@ impl Machine {
         recent.filter(|it| it.0 <= *seconds.end()).for_each(|it| sum += it.1);
         sum
     }
+}
 
-    fn note_wait(&mut self, name: &MachineName, us: u64) {
-        match self.waited_for.iter_mut().find(|it| it.0 == *name) {
-            Some(known) => known.1 = known.1.saturating_add(us),
-            None => self.waited_for.push((name.clone(), us)),
-        }
-        self.waited_for.sort_by_key(|it| Reverse(it.1));
-        self.waited_for.truncate(AWAITED_KEPT);
-    }
+fn add_wait(waits: &mut Waits, (name, us): (MachineName, u64)) {
+    let before = waits.extract_if(.., |it| it.0 == name).next().map_or(0, |it| it.1);
+    waits.push((name, before.saturating_add(us)));
+    waits.sort_by_key(|it| Reverse(it.1));
+    waits.truncate(AWAITED_KEPT);
 }
 
 impl Machines {
@@ -66,19 +67,10 @@ impl Machines {
     }
 
     /// Takes one worker's sample. `awaited` divides some of its waiting among machines.
-    pub fn add<'a>(
-        &mut self,
-        (name, partitions): (&MachineName, usize),
-        usage: Usage,
-        awaited: impl Iterator<Item = (&'a MachineName, u64)>,
-    ) {
-        for (other, us) in awaited {
-            self.all.entry(other.clone()).or_default();
-            let waits = &mut self.all.entry(name.clone()).or_default().open_awaited;
-            let sum = waits.entry(other.clone()).or_default();
-            *sum = sum.saturating_add(us);
-        }
+    pub fn add(&mut self, name: &MachineName, partitions: u64, usage: Usage, awaited: Waits) {
+        awaited.iter().for_each(|(other, _)| _ = self.all.entry(other.clone()).or_default());
         let machine = self.all.entry(name.clone()).or_default();
+        awaited.into_iter().for_each(|wait| add_wait(&mut machine.open_awaited, wait));
         machine.open += usage;
         machine.partitions = partitions;
     }
@@ -88,11 +80,9 @@ impl Machines {
         if second <= self.second {
             return;
         }
-        let (names, waiters) = (Vec::from_iter(self.all.keys().cloned()), self.take_waits());
-        for (index, (machine, caused_us)) in self.all.values_mut().zip(trace(&waiters)).enumerate()
-        {
-            let usage = Usage { caused_us: caused_us as u64, ..std::mem::take(&mut machine.open) };
-            waiters[index].awaited.iter().for_each(|it| machine.note_wait(&names[it.0], it.1));
+        let caused = trace(&self.take_waits());
+        for (machine, caused_us) in self.all.values_mut().zip(caused) {
+            let usage = Usage { caused_us: caused_us as u64, ..take(&mut machine.open) };
             machine.total += usage;
             machine.stepping += if is_stepping { usage } else { Usage::default() };
             machine.series.extend((usage != Usage::default()).then_some((self.second, usage)));
@@ -106,24 +96,25 @@ impl Machines {
     /// machine that waited least, if that waited less than the waiter.
     fn take_waits(&mut self) -> Vec<Waiter> {
         let names = Vec::from_iter(self.all.keys().cloned());
-        let mut waiters = Vec::from_iter(self.all.iter_mut().map(|(name, machine)| {
-            let mut awaited = std::mem::take(&mut machine.open_awaited);
-            let Usage { held_us, waiting_us, .. } = machine.open;
-            let own_us = awaited.remove(name).unwrap_or(0);
-            machine.note_wait(name, own_us);
-            let index = |name| names.partition_point(|it| *it < name);
-            let awaited = awaited.into_iter().map(|it| (index(it.0), it.1));
-            let total_us = waiting_us.saturating_sub(own_us) as f64;
-            Waiter { share: total_us / held_us.max(1) as f64, total_us, awaited: awaited.collect() }
-        }));
-        let heard = self.all.values().enumerate().filter(|it| it.1.open.held_us > 0);
-        let least = heard.map(|it| (it.0, waiters[it.0].share)).min_by(|a, b| a.1.total_cmp(&b.1));
-        let (least, share) = least.unwrap_or_default();
-        for waiter in waiters.iter_mut().filter(|waiter| waiter.share > share) {
-            let named_us: f64 = waiter.awaited.iter().map(|it| it.1 as f64).sum();
-            waiter.awaited.push((least, (waiter.total_us - named_us) as u64));
-        }
-        waiters
+        let total_us = |name: &MachineName, machine: &Machine| {
+            let own = machine.open_awaited.iter().find(|it| it.0 == *name);
+            machine.open.waiting_us.saturating_sub(own.map_or(0, |it| it.1))
+        };
+        let heard = self.all.iter().filter(|it| it.1.open.held_us > 0);
+        let shares = heard.map(|(name, it)| (name.clone(), it.open.share(total_us(name, it))));
+        let (least, least_share) = shares.min_by(|a, b| a.1.total_cmp(&b.1)).unwrap_or_default();
+        Vec::from_iter(self.all.iter_mut().map(|(name, machine)| {
+            let total_us = total_us(name, machine);
+            let (share, mut waits) =
+                (machine.open.share(total_us), take(&mut machine.open_awaited));
+            let rest_us =
+                waits.iter().fold(machine.open.waiting_us, |us, it| us.saturating_sub(it.1));
+            waits.extend((share > least_share).then(|| (least.clone(), rest_us)));
+            waits.iter().for_each(|wait| add_wait(&mut machine.waited_for, wait.clone()));
+            let others = waits.iter().filter(|it| it.0 != *name);
+            let awaited = others.map(|it| (names.partition_point(|name| *name < it.0), it.1));
+            Waiter { share, total_us: total_us as f64, awaited: awaited.collect() }
+        }))
     }
 
     /// All the machines, the sickest first.

@@ -12,7 +12,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use machines::Machines;
-use phase::{Goal, Part, SAMPLE_LAG_US, Timing, explain_first};
+use phase::{Goal, SAMPLE_LAG_US, Timing, explain_first};
 use stencil_protocol::account::{Account, Limit, Phase, PhaseKind, Sample, Steps, Usage};
 use stencil_protocol::{Attempt, CoreTime, MachineName, PackId, Position, RankId};
 
@@ -60,15 +60,15 @@ pub struct Accountant {
 impl Accountant {
     pub fn on_sample(&mut self, job: &Job, machine: &MachineName, sample: &Sample) {
         let ranks = job.allocation.ranks_on(machine);
-        let held = Vec::from_iter(ranks.map(|(id, _)| job.placement.partitions(id).len()));
+        let held = Vec::from_iter(ranks.map(|(id, _)| job.placement.partitions(id).len() as u64));
         if self.attempt.is_some() && !held.is_empty() {
             // Each of the machine's workers is told all that the machine sent.
             let usage =
                 Usage { sent_bytes: sample.usage.sent_bytes / held.len() as u64, ..sample.usage };
-            let machine_of = |rank| Some(&job.allocation.get(rank)?.info.name.machine);
+            let machine_of = |rank| Some(job.allocation.get(rank)?.info.name.machine.clone());
             let awaited = sample.awaited_us.iter();
             let awaited = awaited.filter_map(|(&rank, &us)| Some((machine_of(rank)?, us)));
-            self.machines.add((machine, held.iter().sum()), usage, awaited);
+            self.machines.add(machine, held.iter().sum(), usage, awaited.collect());
         }
     }
 
@@ -213,16 +213,13 @@ impl Accountant {
     /// Machines that exchange halos finish together, so the last ones are those that hold up the rest.
     fn steps(&self) -> Phase {
         let [half_us, most_us, last_us] = self.stretches.0.map(|us| us / self.stretches.1.max(1));
-        let mut parts = Vec::from_iter(self.machines.all().iter().map(|(name, machine)| Part {
-            name,
-            machine: Some(machine),
-            usage: machine.stepping,
-            bytes: 0,
-        }));
-        parts.sort_by_key(|part| Reverse(part.usage.caused_us));
+        let all = self.machines.all().iter();
+        let mut parts =
+            Vec::from_iter(all.map(|(name, it)| (name, it.stepping, [it.partitions, 0])));
+        parts.sort_by_key(|part| Reverse(part.1.caused_us));
         let (ended_us, last) = (last_us, explain_first(&parts));
         let mut phase = Phase { half_us, most_us, last_us, ended_us, last, ..Phase::default() };
-        parts.iter().for_each(|part| phase.usage += part.usage);
+        parts.iter().for_each(|part| phase.usage += part.1);
         Phase { is_complete: true, ..phase }
     }
 }

@@ -36,13 +36,8 @@ pub(super) struct Timing {
     pub ranks: BTreeSet<RankId>,
 }
 
-/// One machine's part in a phase.
-pub(super) struct Part<'a> {
-    pub name: &'a MachineName,
-    pub machine: Option<&'a Machine>,
-    pub usage: Usage,
-    pub bytes: u64,
-}
+/// One machine's part in a phase: its usage, its count of partitions, and the bytes that it stored.
+pub(super) type Part<'a> = (&'a MachineName, Usage, [u64; 2]);
 
 impl Timing {
     pub fn new(kind: PhaseKind, goal: Goal, began_us: u64) -> Self {
@@ -72,14 +67,12 @@ impl Timing {
         let [half_us, most_us, last_us] = self.times();
         let second = |us: u64| (self.phase.began_us + us + SAMPLE_LAG_US) / SECOND_US;
         let mut phase = Phase { half_us, most_us, last_us, ..self.phase.clone() };
-        let mut finished = Vec::from_iter(&self.finished);
+        let (mut finished, unheard) = (Vec::from_iter(&self.finished), Machine::default());
         finished.sort_by_key(|(_, finish)| Reverse(finish.0));
         let parts = Vec::from_iter(finished.into_iter().map(|(name, &(_, bytes))| {
-            let machine = machines.all().get(name);
-            let until =
-                |us| machine.map(|it| it.during(second(0)..=second(us))).unwrap_or_default();
-            phase.usage += until(most_us);
-            Part { name, machine, usage: until(last_us), bytes }
+            let machine = machines.all().get(name).unwrap_or(&unheard);
+            phase.usage += machine.during(second(0)..=second(most_us));
+            (name, machine.during(second(0)..=second(last_us)), [machine.partitions, bytes])
         }));
         Phase { last: explain_first(&parts), ..phase }
     }
@@ -92,48 +85,35 @@ fn percentile(values: impl Iterator<Item = u64>, percent: usize) -> u64 {
     values.get((values.len() * percent).div_ceil(100).saturating_sub(1)).copied().unwrap_or(0)
 }
 
-/// Says what sets each of the first few parts apart from the median one. If nothing does, it was held
-/// up by another, as a machine is that stores the packs of a slow one.
+/// Says what sets each of the first few parts apart from the median one. A machine may also be held
+/// up by another, as one is that stores the packs of a slow one.
 pub(super) fn explain_first(parts: &[Part<'_>]) -> Vec<(MachineName, String)> {
-    let usual =
-        [0, 1, 2, 3, 4, 5].map(|at| percentile(parts.iter().map(|it| it.figures()[at]), 50));
-    let worst =
-        parts.iter().max_by_key(|it| it.usage.caused_us).filter(|it| it.usage.caused_us > 0);
+    let median = |at: usize| percentile(parts.iter().map(|part| figures(part)[at]), 50);
+    let usual: [u64; 6] = std::array::from_fn(median);
+    let worst = parts.iter().filter(|it| it.1.caused_us > 0).max_by_key(|it| it.1.caused_us);
     let explain = |part: &Part<'_>| {
-        let other = worst.filter(|it| it.name != part.name);
-        let why =
-            match (part.oddities(usual), other.and_then(|it| Some((it.name, it.oddities(usual)?))))
-            {
-                (Some(own), Some((other, _))) => {
-                    format!("{own}; but {other} caused the most waiting")
-                }
-                (None, Some((other, why))) => format!("it waited for {other}: {why}"),
-                (own, None) => own.unwrap_or("nothing stood out".into()),
-            };
-        (part.name.clone(), why)
+        let figures = figures(part).into_iter().zip(usual).enumerate();
+        let mut reasons = Vec::from_iter(figures.filter_map(oddity));
+        reasons.extend(worst.map(|it| format!("{} caused the most waiting", it.0)));
+        (part.0.clone(), reasons.join("; "))
     };
     parts.iter().take(NAMED_MAX).map(explain).collect()
 }
 
-impl Part<'_> {
-    /// Its percentages of [`USES`], its partitions, and its bytes.
-    fn figures(&self) -> [u64; 6] {
-        let Usage { stolen_us, computing_us, sending_us, disk_us, .. } = self.usage;
-        let percent = |us| (100.0 * self.usage.share(us).min(1.0)).round() as u64;
-        let [a, b, c, d] = [stolen_us, computing_us, sending_us, disk_us].map(percent);
-        [a, b, c, d, self.machine.map_or(0, |it| it.partitions as u64), self.bytes]
-    }
+/// Its percentages of [`USES`], its partitions, and its bytes.
+fn figures(&(_, usage, [partitions, bytes]): &Part<'_>) -> [u64; 6] {
+    let uses = [usage.stolen_us, usage.computing_us, usage.sending_us, usage.disk_us];
+    let [a, b, c, d] = uses.map(|us| (100.0 * usage.share(us).min(1.0)).round() as u64);
+    [a, b, c, d, partitions, bytes]
+}
 
-    /// Those of its figures that are well above the `usual` ones, in words.
-    fn oddities(&self, usual: [u64; 6]) -> Option<String> {
-        let describe = |(at, (own, usual)): (usize, (u64, u64))| match at {
-            0..4 => (own >= usual + EXCESS_PERCENT_MIN)
-                .then(|| format!("{} for {own}% of the time, against {usual}%", USES[at])),
-            _ if own as f64 <= usual as f64 * RATIO_MIN => None,
-            4 => Some(format!("it had {own} partitions, against {usual}")),
-            _ => Some(format!("it stored {}, against {}", size(own), size(usual))),
-        };
-        let all = self.figures().into_iter().zip(usual).enumerate().filter_map(describe);
-        all.reduce(|text, more| format!("{text}; {more}"))
+/// One of those figures in words, if it is well above the usual one.
+fn oddity((at, (own, usual)): (usize, (u64, u64))) -> Option<String> {
+    match at {
+        0..4 if own < usual + EXCESS_PERCENT_MIN => None,
+        0..4 => Some(format!("{} for {own}% of the time, against {usual}%", USES[at])),
+        _ if own as f64 <= usual as f64 * RATIO_MIN => None,
+        4 => Some(format!("it had {own} partitions, against {usual}")),
+        _ => Some(format!("it stored {}, against {}", size(own), size(usual))),
     }
 }

@@ -21,9 +21,9 @@ fn run(count: usize, seconds: u64, does: impl Fn(usize) -> (Usage, Vec<usize>)) 
     let mut machines = Machines::default();
     for second in 1..=seconds {
         for (machine, (usage, awaited)) in (0..count).map(|it| (it, does(it))) {
-            let names = Vec::from_iter(awaited.into_iter().map(name));
-            let awaited = names.iter().map(|it| (it, usage.waiting_us / names.len() as u64));
-            machines.add((&name(machine), 20), usage, awaited);
+            let each_us = usage.waiting_us / awaited.len().max(1) as u64;
+            let awaited = awaited.into_iter().map(|it| (name(it), each_us));
+            machines.add(&name(machine), 20, usage, awaited.collect());
         }
         machines.advance_to(second, true);
     }
@@ -117,7 +117,7 @@ fn a_phase_has_its_percentiles_and_the_usage_until_most_had_finished() {
     let phase = save(&run(10, 20, |_| (busy(0), vec![])), 1 << 20);
     assert_eq!([phase.half_us, phase.most_us, phase.last_us], [5, 9, 10].map(|s| s * SECOND_US));
     assert_eq!((phase.bytes, phase.usage.held_us), (10 << 20, 10 * 10 * SECOND_US));
-    assert_eq!(phase.last, [0, 1, 2].map(|it| (name(it), "nothing stood out".into())));
+    assert_eq!(phase.last, [0, 1, 2].map(|it| (name(it), String::new())));
 }
 
 #[test]
@@ -125,8 +125,8 @@ fn the_last_machine_is_last_for_its_own_reason_or_for_anothers() {
     let robbed = Usage { stolen_us: 500_000, waiting_us: 500_000, ..busy(0) };
     let with = |sick| run(10, 20, move |it| (if it == sick { robbed } else { busy(0) }, vec![]));
     let stolen = "its CPU was stolen for 50% of the time, against 0%";
-    assert_eq!(save(&with(0), 1 << 20).last[0].1, stolen);
-    assert_eq!(save(&with(6), 1 << 20).last[0].1, format!("it waited for m6: {stolen}"));
-    let both = "it stored 2.00 MiB, against 1.00 MiB; but m6 caused the most waiting";
+    assert_eq!(save(&with(0), 1 << 20).last[0].1, format!("{stolen}; m0 caused the most waiting"));
+    assert_eq!(save(&with(6), 1 << 20).last[0].1, "m6 caused the most waiting");
+    let both = "it stored 2.00 MiB, against 1.00 MiB; m6 caused the most waiting";
     assert_eq!(save(&with(6), 2 << 20).last[0].1, both);
 }
