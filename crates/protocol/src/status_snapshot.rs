@@ -33,8 +33,8 @@ pub struct StatusSnapshot {
     pub status: JobStatus,
     /// Where its core-time went in the last second or so.
     pub recent: CoreTime,
-    /// For each of the status's workers, the thousandths of that time that it spent in tasks.
-    pub busy: Vec<u16>,
+    /// Where its time has gone, if it has run under this leader. A first snapshot leaves it out.
+    pub account: Option<account::Account>,
     /// The kernels, the costliest first. Their times are from the workers that have answered
     /// since somebody began to watch.
     pub kernels: Vec<KernelTime>,

@@ -1,5 +1,7 @@
 //! `stencil why`.
 
+mod account;
+
 use std::time::Duration;
 
 use serde_json::json;
@@ -25,10 +27,12 @@ pub(crate) fn run(job: JobArg, context: &Context) -> Result<()> {
         std::thread::sleep(ANSWER_DELAY);
         cluster.status_snapshot(&job.name, Some(first.known))
     });
-    let (kernels, memory) = &snapshot.map(|it| (it.kernels, it.memory)).unwrap_or_default();
-    let answer = json!({ "job": job.name, "why": why, "kernels": kernels, "memory": memory });
+    let (account, kernels, memory) =
+        &snapshot.map(|it| (it.account, it.kernels, it.memory)).unwrap_or_default();
+    let answer = json!({ "job": job.name, "why": why, "account": account, "kernels": kernels, "memory": memory });
     context.emit(&answer, || {
-        let tables = [kernel_table(kernels), memory_table(memory)];
+        let tables =
+            [account.as_ref().map(account::render), kernel_table(kernels), memory_table(memory)];
         tables.into_iter().flatten().fold(why, |text, table| format!("{text}\n\n{table}"))
     });
     Ok(())

@@ -3,22 +3,27 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_balancer::Balancer;
+use stencil_protocol::node::FromNode;
 use stencil_protocol::status::Traffic;
-use stencil_protocol::{ConfirmationId, JobId};
+use stencil_protocol::{ConfirmationId, JobId, MachineName};
 
-use super::Output;
 use super::checkpoint::Checkpointer;
 use super::checkpoint::cap::LostWorkCap;
 use super::checkpoint::record::RecordKeeper;
 use super::cluster::memory_admission::MemoryAdmission;
 use super::health::{DISTANT_MS, JobNeeds};
 use super::job::{Committer, Driver, Hosting, Notices, Ranks, Topic};
+use super::observe::account::Accountant;
 use super::observe::ledger::Ledger;
 use super::observe::load_cache::LoadCache;
 use super::observe::printing::Transcript;
 use super::recovery::{Recovery, SlowEviction};
+use super::{Clock, Output};
 use crate::state::Job;
 use crate::{ConnId, State};
+
+/// So many of the jobs that ended last keep their accounts, which may be large.
+const ENDED_ACCOUNTS_MAX: usize = 8;
 
 /// The components that lead one job. `dispatch/jobs.rs` says in which order they act.
 #[derive(Default)]
@@ -38,6 +43,7 @@ pub struct JobCoordinator {
     pub recovery: Recovery,
     pub slow_eviction: SlowEviction,
     pub ledger: Ledger,
+    pub accountant: Accountant,
     pub load_cache: LoadCache,
     pub transcript: Transcript,
 }
@@ -106,6 +112,25 @@ impl Jobs {
         self.coordinators.entry(id).or_default()
     }
 
+    /// Tells accountants what a node has said. That gives their jobs nothing to do.
+    pub fn account_for(
+        &mut self,
+        state: &State,
+        machine: &MachineName,
+        news: &FromNode,
+        now: Clock,
+    ) {
+        if let FromNode::Stored(pack, bytes) = *news
+            && let Some(led) = self.coordinators.get_mut(&pack.job)
+        {
+            led.accountant.on_stored(machine, pack, bytes, now);
+        }
+        let FromNode::Samples(samples) = news else { return };
+        for (job, sample) in samples.iter().filter_map(|it| Some((state.job(it.job)?, it))) {
+            self.coordinators.entry(job.id).or_default().accountant.on_sample(job, machine, sample);
+        }
+    }
+
     pub fn take_dirty(&mut self) -> BTreeSet<JobId> {
         std::mem::take(&mut self.dirty)
     }
@@ -118,6 +143,9 @@ impl Jobs {
     /// Drops the coordinators of the jobs that the state has forgotten.
     pub fn forget_ended(&mut self, state: &State) {
         self.coordinators.retain(|&id, it| it.driver.conn().is_some() || state.job(id).is_some());
+        for job in state.ended.iter().rev().skip(ENDED_ACCOUNTS_MAX) {
+            self.coordinators.entry(job.id).and_modify(|it| it.accountant = Accountant::default());
+        }
     }
 
     /// Counts an answer to a replica confirmation. Returns its job if that was the last.

@@ -344,6 +344,17 @@ impl Engine {
         self.run.as_ref().map(|run| run.assignment())
     }
 
+    /// `None` if nothing is granted. Otherwise the rank that the hindmost partition waits for: this
+    /// one if its own tasks hold it up, and none if all do, as for a reduction's total.
+    pub fn awaited(&self) -> Option<Option<stencil_protocol::RankId>> {
+        self.run.as_ref()?.awaited()
+    }
+
+    /// How many residents are computing, if the worker has run any.
+    pub fn computing_residents(&self) -> Option<usize> {
+        Some(self.run.as_ref()?.computing_residents()?.len())
+    }
+
     fn find_run(&mut self, is_it: impl Fn(&Run) -> bool) -> Option<&mut Run> {
         self.run.as_deref_mut().filter(|run| is_it(run))
     }

@@ -25,6 +25,7 @@ impl Leader {
         self.inventory.on_message(&machine, &message, now);
         self.health.on_heard(&machine, None, now);
         self.registry.on_message(&machine, &message, now);
+        self.jobs.account_for(state, &machine, &message, self.now);
         let worker = |index| WorkerName { machine: machine.clone(), index };
         match message {
             FromNode::Workers(_) => self.drop_ended_workers(state, &machine),
