@@ -1,5 +1,6 @@
 //! Memory of spent halos, so that steady replay allocates nothing for a task.
 
+use std::iter::from_fn;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -44,9 +45,16 @@ impl Pool {
         copy
     }
 
+    /// Whatever fills most of a shelf makes room. If the newcomer were turned away, sizes that are
+    /// seldom needed would stay, and every other halo would take the lock (`journal/halo-pool.md`).
     pub fn recycle(&mut self, buffer: Buffer) {
-        if let Some(buffer) = self.own.put(buffer, OWN_BYTES_MAX) {
-            let _surplus = lock(&self.shared).put(buffer, SHARED_BYTES_MAX);
+        self.own.put(buffer);
+        while let Some(spare) = self.own.take_surplus(OWN_BYTES_MAX) {
+            let mut shared = lock(&self.shared);
+            shared.put(spare);
+            let _surplus = Vec::from_iter(from_fn(|| shared.take_surplus(SHARED_BYTES_MAX)));
+            // Freeing takes too long to be done under the lock.
+            drop(shared);
         }
     }
 
@@ -68,21 +76,27 @@ struct Shelves {
 
 impl Shelves {
     fn take(&mut self, bytes: usize) -> Option<Buffer> {
-        let buffer = self.by_class.get_mut(class(bytes))?.pop()?;
+        self.take_from(class(bytes))
+    }
+
+    fn take_from(&mut self, class: usize) -> Option<Buffer> {
+        let buffer = self.by_class.get_mut(class)?.pop()?;
         self.bytes -= weight(&buffer);
         Some(buffer)
     }
 
-    /// Gives the buffer back if there is no room for it.
-    fn put(&mut self, buffer: Buffer, bytes_max: usize) -> Option<Buffer> {
-        if self.bytes + weight(&buffer) > bytes_max {
-            return Some(buffer);
-        }
+    /// If they hold too much, takes a buffer of the class that holds most.
+    fn take_surplus(&mut self, bytes_max: usize) -> Option<Buffer> {
+        let held = |all: &Vec<Buffer>| all.last().map_or(0, weight) * all.len();
+        let classes = (self.bytes > bytes_max).then_some(0..self.by_class.len())?;
+        self.take_from(classes.max_by_key(|&class| held(&self.by_class[class]))?)
+    }
+
+    fn put(&mut self, buffer: Buffer) {
         self.bytes += weight(&buffer);
         let class = class(buffer.capacity());
         self.by_class.resize_with(self.by_class.len().max(class + 1), Vec::new);
         self.by_class[class].push(buffer);
-        None
     }
 }
 
@@ -110,6 +124,18 @@ mod tests {
             assert_eq!(halo[..], vec![7; bytes]);
             assert!(halo.capacity() < bytes + bytes / 8 + 64);
             pool.recycle(halo);
+        }
+    }
+
+    #[test]
+    fn spares_of_other_sizes_do_not_keep_a_halo_from_its_core() {
+        for other_bytes in [64, 4096, OWN_BYTES_MAX / 4 - size_of::<Buffer>()] {
+            let mut pool = Pool::default();
+            (0..2 * OWN_BYTES_MAX / other_bytes)
+                .for_each(|_| pool.recycle(Buffer::zeroed(other_bytes)));
+            (0..8).for_each(|_| pool.recycle(Buffer::zeroed(2048)));
+            assert!(pool.own.bytes <= OWN_BYTES_MAX);
+            assert!((0..8).all(|_| pool.own.take(2048).is_some()));
         }
     }
 
