@@ -151,7 +151,7 @@ impl Kernel for Tested {
         self.kernel.band_bytes()
     }
 
-    fn sharer(&self) -> Option<fn(&mut Buffer)> {
+    fn sharer(&self) -> Option<fn(&mut Buffer, FieldId)> {
         self.kernel.sharer()
     }
 

@@ -188,7 +188,7 @@ pub trait Kernel: Send + Sync {
 
     /// If it wants fields in [shared memory](crate::SharedMemory), a function that moves one there.
     /// A task only borrows its inputs, so it could copy them but not free them.
-    fn sharer(&self) -> Option<fn(&mut Buffer)> {
+    fn sharer(&self) -> Option<fn(&mut Buffer, FieldId)> {
         None
     }
 

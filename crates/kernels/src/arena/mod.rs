@@ -1,7 +1,8 @@
 //! The memory that holds the fields of Python and native kernels (`journal/input-guard.md`).
 //!
 //! It is one sparse file in memory. Python's hosts map it too, and native kernels get their inputs
-//! through the *view*, which is a second, read-only mapping in this process.
+//! through the *view*, which is a second, read-only mapping in this process. Fields lie in
+//! *regions* that are far apart, so that no index into one field reaches another.
 #![allow(unsafe_code)]
 
 mod space;
@@ -17,12 +18,19 @@ use std::sync::{Once, OnceLock};
 use libc::{MAP_FIXED, MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED, PROT_READ, PROT_WRITE};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
-use stencil_model::{Buffer, KernelError, SharedMemory};
+use stencil_model::{Buffer, FieldId, KernelError, SharedMemory};
 
 use self::space::{HUGE_PAGE_BYTES, Space};
 use crate::python::mapping;
 
 const ARENA_BYTES: usize = 1 << 43;
+/// Fields take all but the last in turn. That has whatever else is shared, such as halos.
+const REGIONS: usize = u32::BITS as usize;
+const REGION_BYTES: usize = ARENA_BYTES / REGIONS;
+/// A region begins with this much unused room, which no 32-bit index of an item can cross.
+const MOAT_BYTES: usize = 8 << 32;
+/// Each region begins this much later in its page, or a tile's fields would compete for cache sets.
+const STAGGER_BYTES: usize = 33 * FENCE_BYTES;
 /// Each block has this much room before it and after it, which belongs to nothing else. It is a
 /// cache line, so no two cores share one.
 pub const FENCE_BYTES: usize = 64;
@@ -38,7 +46,7 @@ pub struct Arena {
     file: File,
     /// The address of the writable mapping. The view follows it.
     start: usize,
-    space: Mutex<Space>,
+    regions: [Mutex<Space>; REGIONS],
 }
 
 struct Block {
@@ -63,6 +71,12 @@ pub fn existing() -> Option<&'static Arena> {
     ARENAS.get(GENERATION.load(Relaxed))?.get()?.as_ref().ok()
 }
 
+/// A bit that stands for the region of this address of the writable mapping, or else zero.
+pub fn region_bit(address: usize) -> u32 {
+    let arena = existing().filter(|arena| arena.has_address(address));
+    arena.map_or(0, |arena| 1 << ((address - arena.start) / REGION_BYTES))
+}
+
 /// Gives a forked child a private mapping of the fields, so that it cannot change its parent's.
 extern "C" fn on_forked() {
     if let Some(arena) = existing() {
@@ -85,16 +99,16 @@ pub fn path() -> Result<String, KernelError> {
 pub fn share(buffer: &Buffer) -> Result<usize, KernelError> {
     let arena = own()?;
     if !buffer.is_shared() {
-        let memory = arena.allocate(buffer.len(), 0);
+        let memory = arena.allocate(REGIONS - 1, buffer.len(), 0);
         buffer.share(memory.ok_or("the memory shared with Python is full")?);
     }
     Ok(buffer.as_ptr().addr() - arena.start)
 }
 
-/// Moves `buffer` into the arena, if there can be one. Its pages are freed as they are copied, since
-/// the allocator would keep them for seconds.
-pub fn adopt(buffer: &mut Buffer) {
-    let allocate = || own().ok()?.allocate(buffer.len(), 0);
+/// Moves `buffer`, which holds `field`, into the arena, if there can be one. Its pages are freed as
+/// they are copied, since the allocator would keep them for seconds.
+pub fn adopt(buffer: &mut Buffer, field: FieldId) {
+    let allocate = || own().ok()?.allocate(field.index() % (REGIONS - 1), buffer.len(), 0);
     let Some(memory) = (!buffer.is_shared()).then(allocate).flatten() else { return };
     buffer.move_to(memory, |copied| {
         let page = rustix::param::page_size();
@@ -129,7 +143,11 @@ impl Arena {
             return Err(io::Error::last_os_error());
         }
         let start = room.expose_provenance().next_multiple_of(HUGE_PAGE_BYTES);
-        let arena = Self { file, start, space: Space::new(ARENA_BYTES).into() };
+        let regions = std::array::from_fn(|nth| {
+            let first = nth * REGION_BYTES + MOAT_BYTES + nth * STAGGER_BYTES;
+            Space::new(first..(nth + 1) * REGION_BYTES).into()
+        });
+        let arena = Self { file, start, regions };
         arena.map(start, PROT_READ | PROT_WRITE, MAP_SHARED)?;
         arena.map(start + ARENA_BYTES, PROT_READ, MAP_SHARED)?;
         stencil_forensics::family::count_once(arena.file.try_clone()?);
@@ -179,13 +197,20 @@ impl Arena {
         }
     }
 
-    fn allocate(&'static self, len: usize, spare: usize) -> Option<Box<dyn SharedMemory>> {
+    /// If the region that is `wanted` is full, the block goes in another.
+    fn allocate(
+        &'static self,
+        wanted: usize,
+        len: usize,
+        spare: usize,
+    ) -> Option<Box<dyn SharedMemory>> {
         let whole = (len + spare).next_multiple_of(FENCE_BYTES) + 2 * FENCE_BYTES;
-        let mut space = self.space.lock();
-        let (extent, new) = space.take(whole)?;
-        // The first page stays small, so that a small job takes little memory. So does spare room.
+        let mut spaces = (wanted..REGIONS).chain(0..wanted).map(|it| self.regions[it].lock());
+        let ((extent, new), space) = spaces.find_map(|mut it| Some((it.take(whole)?, it)))?;
+        // A region's first page stays small, so that a small job takes little memory. So does spare room.
+        let second = extent.start / REGION_BYTES * REGION_BYTES + MOAT_BYTES + HUGE_PAGE_BYTES;
         let needed = (extent.start + len + 1).next_multiple_of(HUGE_PAGE_BYTES);
-        let huge = new.start.max(HUGE_PAGE_BYTES)..new.end.min(needed);
+        let huge = new.start.max(second)..new.end.min(needed);
         // The next block may share the last page, and Linux gives up on a page that is in use.
         let last = huge.end.saturating_sub(HUGE_PAGE_BYTES).max(huge.start);
         self.collapse(last..huge.end);
@@ -233,7 +258,7 @@ impl SharedMemory for Block {
     }
 
     fn another(&self, len: usize, spare: usize) -> Option<Box<dyn SharedMemory>> {
-        own().ok()?.allocate(len, spare)
+        own().ok()?.allocate(self.extent.start / REGION_BYTES, len, spare)
     }
 }
 
@@ -242,7 +267,7 @@ impl Drop for Block {
         if !self.is_own() {
             return;
         }
-        let mut space = self.arena.space.lock();
+        let mut space = self.arena.regions[self.extent.start / REGION_BYTES].lock();
         let pages = space.free(self.extent.clone());
         if !pages.is_empty() {
             // SAFETY: no block lies in these pages, and none can while the lock is held.
@@ -274,11 +299,23 @@ mod tests {
     }
 
     #[test]
+    fn a_field_and_its_copies_keep_to_a_region_of_their_own() {
+        let region = |buffer: &Buffer| region_bit(buffer.as_ptr().addr());
+        let [mut u, mut v, halo] = [100; 3].map(Buffer::zeroed);
+        assert_eq!(region(&u), 0);
+        adopt(&mut u, FieldId(3));
+        adopt(&mut v, FieldId(4));
+        share(&halo).unwrap();
+        u.resize(100_000);
+        assert_eq!([&u, &u.clone(), &v, &halo].map(region), [1 << 3, 1 << 3, 1 << 4, 1 << 31]);
+    }
+
+    #[test]
     fn an_adopted_buffer_keeps_its_contents() {
         for len in [0, 1, 5000, (9 << 20) + 3] {
             let contents = Vec::from_iter((0..len).map(|at| (at % 251 + 1) as u8));
             let mut buffer = Buffer::from(&contents[..]);
-            adopt(&mut buffer);
+            adopt(&mut buffer, FieldId(0));
             assert!(own().unwrap().holds(&buffer) && buffer[..] == contents);
             assert_eq!(buffer.as_ptr().addr() % 64, 0);
         }

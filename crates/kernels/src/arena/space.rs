@@ -7,6 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// It is a little less than a huge page, so that an empty region keeps only one.
+const KEPT_BYTES: usize = HUGE_PAGE_BYTES - (128 << 10);
 
 pub struct Space {
     /// The end of each gap, by its start. No two gaps touch.
@@ -18,8 +20,9 @@ pub struct Space {
 }
 
 impl Space {
-    pub fn new(len: usize) -> Self {
-        Self { gaps: [(0, len)].into(), by_length: [(len, 0)].into(), used: BTreeSet::new() }
+    pub fn new(Range { start, end }: Range<usize>) -> Self {
+        let by_length = [(end - start, start)].into();
+        Self { gaps: [(start, end)].into(), by_length, used: BTreeSet::new() }
     }
 
     /// Takes `len` bytes. Also returns the huge pages that they are the first to use, as offsets.
@@ -31,8 +34,8 @@ impl Space {
         Some((start..start + len, span(pages.filter(|&page| self.used.insert(page)))))
     }
 
-    /// Frees a block, and returns the huge pages whose memory can now go back, as offsets. The first
-    /// page of a gap stays, or a block that comes and goes in every task would clear it each time.
+    /// Frees a block, and returns the huge pages whose memory can now go back, as offsets. The
+    /// start of a gap stays, or a block that comes and goes in every task would clear it each time.
     pub fn free(&mut self, block: Range<usize>) -> Range<usize> {
         let before = self.gaps.range(..block.start).next_back().filter(|it| *it.1 == block.start);
         let start = before.map_or(block.start, |(&start, _)| start);
@@ -40,7 +43,7 @@ impl Space {
         self.remove_gap(start..block.start);
         self.remove_gap(block.end..end);
         self.add_gap(start..end);
-        let first = start.div_ceil(HUGE_PAGE_BYTES) + 1;
+        let first = (start + KEPT_BYTES).div_ceil(HUGE_PAGE_BYTES);
         span(self.used.extract_if(first..first.max(end / HUGE_PAGE_BYTES), |_| true))
     }
 
@@ -72,7 +75,7 @@ mod tests {
 
     #[test]
     fn blocks_never_overlap_or_lose_their_pages_and_all_space_comes_back() {
-        let (mut space, mut live) = (Space::new(1 << 40), Vec::<Range<usize>>::new());
+        let (mut space, mut live) = (Space::new(0..1 << 40), Vec::<Range<usize>>::new());
         let is_apart = |a: &Range<usize>, b: &Range<usize>| a.end <= b.start || b.end <= a.start;
         for step in 0..20_000_u32 {
             let draw = xxh3_64(&step.to_le_bytes()) as usize;

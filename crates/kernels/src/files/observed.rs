@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use stencil_model::files::{FileChange, FileUse};
-use stencil_model::{Buffer, Kernel, KernelError, Schema, Task};
+use stencil_model::{Buffer, FieldId, Kernel, KernelError, Schema, Task};
 
 use super::ledger::{JobFiles, Noted};
 use super::thread;
@@ -64,7 +64,7 @@ impl Kernel for Observed {
         self.kernel.band_bytes()
     }
 
-    fn sharer(&self) -> Option<fn(&mut Buffer)> {
+    fn sharer(&self) -> Option<fn(&mut Buffer, FieldId)> {
         self.kernel.sharer()
     }
 

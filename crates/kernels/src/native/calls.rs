@@ -16,7 +16,7 @@ use stencil_model::{
 
 use super::guard::Loan;
 use super::watched::with_first_word_watched;
-use super::{canaries, reads, stops};
+use super::{canaries, leftovers, reads, stops};
 use crate::signature::AXES_MAX;
 use crate::signature::{Argument, Signature, readers};
 use crate::view::View;
@@ -159,7 +159,12 @@ fn begin<'a, 'b>(signature: &'a Signature, task: &'a mut Task<'b>) -> Call<'a, '
 fn enter(entry: Entry, call: &mut Call<'_, '_>) -> Result<(), KernelError> {
     // SAFETY: the library was built for this version of the interface. The rest is up to its author.
     // On Linux, `catch_unwind` keeps no state that a jump over it would lose.
-    let run = || unsafe { stops::catch(|| catch_unwind(AssertUnwindSafe(|| entry(call)))) };
+    let kernel = || unsafe {
+        leftovers::clear_stack();
+        entry(call)
+    };
+    // SAFETY: as above.
+    let run = || unsafe { stops::catch(|| catch_unwind(AssertUnwindSafe(kernel))) };
     let (outcome, gave_bad_address) = reads::watching(run);
     if gave_bad_address {
         return Err("it gave a system call a bad address, such as that of an input, which is \
@@ -326,8 +331,8 @@ extern "C-unwind" fn array(
             return call.describe(number, [dtype, axes], &view, stored);
         }
         Argument::Read { index, padded } if writes == 0 => {
-            let buffer = &call.task.reads[index];
-            (call.task.launch.reads[index], call.loan.pointer(index, buffer), buffer.len(), padded)
+            let lent = call.loan.addresses(index, &call.task.reads[index]);
+            (call.task.launch.reads[index], lent.start as _, lent.len(), padded)
         }
         Argument::Write { index, padded } => {
             let buffer = &mut call.task.writes[index];
@@ -471,12 +476,12 @@ extern "C-unwind" fn halo(
     };
     let halos = &call.task.halos[index];
     let halo = &halos[call.pick("neighbour", neighbour, halos.len())];
-    let view = View::of_halo(call.task, index, given, halo.data.len());
     // Messages are used up, so the kernel may change them.
     let is_message = call.task.launch.receives.contains(&call.task.launch.halos[index].field);
     let loan = if is_message { Loan::NONE } else { call.loan };
-    let stored = loan.pointer(call.task.reads.len() + index, &halo.data);
-    let array = call.describe(number, [dtype, axes], &view, stored);
+    let lent = loan.addresses(call.task.reads.len() + index, &halo.data);
+    let view = View::of_halo(call.task, index, given, lent.len());
+    let array = call.describe(number, [dtype, axes], &view, lent.start as _);
     Array { neighbour: halo.from.0.into(), side: halo.side.0.into(), ..array }
 }
 

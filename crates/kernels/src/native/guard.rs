@@ -1,27 +1,34 @@
 //! Fails a task that changes one of its inputs (`journal/input-guard.md`).
 //!
-//! Every input is hashed before and after its task, which finds a write through any pointer. A worker
-//! also lends inputs through the arena's read-only view, so that a pointer to one cannot change a
-//! field that no running task reads: that is a crash. A store to a running task's input opens the
-//! view and proceeds. So a kernel that only stores back what was there passes, as Fortran's copy-out must.
+//! An input is hashed before and after its task, unless the task can have no writable address for it:
+//!
+//! - A worker lends it through the arena's read-only view. A store there has it hashed, opens the view
+//!   and proceeds. So a kernel that only stores back what was there passes, as Fortran's copy-out must.
+//! - It lies in another region of the arena than all that the task may write, so no index reaches it.
+//! - No earlier task has left a pointer. The library's memory is as it was set up, no field has been
+//!   seen to hold an address, and [other memory](leftovers) is cleared.
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use crossbeam_utils::CachePadded;
-use stencil_model::{KernelError, Task};
+use stencil_model::{Buffer, Dtype, KernelError, Task};
 use thread_local::ThreadLocal;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
-use crate::arena::{self, Arena};
+use super::leftovers::{self, ARE_CLEARED};
+use crate::arena::{self, Arena, region_bit};
 
 /// A smaller halo is hashed, which costs less than moving it to the arena might.
 const SHARED_HALO_BYTES_MIN: usize = 512;
-/// In a long job, one task in this many asks whether the signal's handler is still in place.
+/// To hash less than this takes no longer than to clear the stack.
+const UNHASHED_BYTES_MIN: usize = 16 << 10;
+/// In a long job, one task in this many asks whether the signal's handler is still in place, and is
+/// checked in full.
 const REVIEW_INTERVAL: u64 = 1021;
 /// Each of a kernel's threads may fault on an input, and again whenever another task closes the view.
 /// Faults beyond this many are no stores, but a jump into the data.
@@ -32,6 +39,10 @@ const FAULTS_MAX: u32 = 100_000;
 static RUNNING: ThreadLocal<CachePadded<Mutex<Vec<Input>>>> = ThreadLocal::new();
 /// Held to open or close the view.
 static VIEW: Mutex<()> = Mutex::new(());
+/// Whether a part of the view may be writable.
+static IS_OPEN: AtomicBool = AtomicBool::new(false);
+/// Whether a task has stored an output's address in a field, where any library may find it.
+static HAS_STORED_ADDRESS: AtomicBool = AtomicBool::new(false);
 /// What handled the signal before.
 static EARLIER: OnceLock<libc::sigaction> = OnceLock::new();
 
@@ -55,21 +66,30 @@ impl Loan {
     /// Runs this thread's task again with writable inputs. An installed library's system call on the
     /// view is refused unseen, but here it changes an input's hash.
     pub fn suspended<T>(run: impl FnOnce() -> T) -> T {
+        hash_inputs();
         let loan = LOAN.replace(Self::NONE);
         let result = run();
         LOAN.set(loan);
         result
     }
 
-    /// The pointer that a kernel gets for `bytes`, which belong to the input with this number.
-    pub fn pointer(self, number: usize, bytes: &[u8]) -> *mut u8 {
-        let distance = if self.covers(number, bytes) { Arena::VIEW_DISTANCE } else { 0 };
-        (bytes.as_ptr().expose_provenance() + distance) as _
+    /// Where a kernel finds `buffer`, which belongs to the input with this number.
+    pub fn addresses(self, number: usize, buffer: &Buffer) -> Range<usize> {
+        leftovers::without_trace(&|| {
+            let distance = if self.covers(number, buffer) { Arena::VIEW_DISTANCE } else { 0 };
+            let Range { start, end } = addresses(buffer);
+            start + distance..end + distance
+        })
     }
 
     fn covers(self, number: usize, bytes: &[u8]) -> bool {
         self.0 & bit(number) != 0 && arena::existing().is_some_and(|arena| arena.holds(bytes))
     }
+}
+
+fn addresses(bytes: &[u8]) -> Range<usize> {
+    let start = bytes.as_ptr().expose_provenance();
+    start..start + bytes.len()
 }
 
 fn bit(number: usize) -> u64 {
@@ -86,8 +106,8 @@ struct Input {
     /// Its place among the task's reads, and then its channels.
     number: usize,
     addresses: Range<usize>,
-    /// The hash of what it held when the task began.
-    before: u64,
+    /// The hash of what it held when the task began, once it can be written.
+    before: Option<u64>,
     faults: u32,
 }
 
@@ -95,7 +115,18 @@ impl Input {
     fn hash(&self) -> u64 {
         let Range { start, end } = self.addresses;
         // SAFETY: an input is listed only while its task borrows it.
-        xxh3_64(unsafe { std::slice::from_raw_parts(start as *const u8, end - start) })
+        XxHash3_64::oneshot(unsafe { std::slice::from_raw_parts(start as *const u8, end - start) })
+    }
+
+    fn note_hash(&mut self) {
+        self.before = self.before.or_else(|| Some(self.hash()));
+    }
+}
+
+/// Call it before this thread's task runs any code that may have kept a pointer.
+pub fn hash_inputs() {
+    if ARE_CLEARED.replace(false) {
+        lock(RUNNING.get_or_default()).iter_mut().for_each(Input::note_hash);
     }
 }
 
@@ -121,10 +152,11 @@ impl Guard {
         task: &mut Task<'_>,
         run: impl FnOnce(&mut Task<'_>) -> Result<(), KernelError>,
     ) -> Result<(), KernelError> {
-        /// Also forgets the inputs if the task panics.
+        /// Forgets the inputs, even if the task panics.
         struct Listed(&'static Mutex<Vec<Input>>);
         impl Drop for Listed {
             fn drop(&mut self) {
+                ARE_CLEARED.set(false);
                 lock(self.0).clear();
             }
         }
@@ -132,28 +164,37 @@ impl Guard {
             return run(task);
         }
         let listed = Listed(RUNNING.get_or_default());
-        self.lend(task, listed.0);
+        let is_reviewed = self.count_task();
+        // A library may have installed a handler of its own, which would take a store for a crash.
+        if is_reviewed && replace_handler(None).sa_sigaction != on_fault as *const () as usize {
+            self.writable.store(u64::MAX, Relaxed);
+        } else if is_reviewed {
+            leftovers::shrink_stack();
+        }
+        let has_address = task.params.iter().any(|it| region_bit(it.f64() as usize) != 0);
+        let may_skip = !is_reviewed && !has_address && !HAS_STORED_ADDRESS.load(Relaxed);
+        self.lend(task, listed.0, may_skip);
         let outcome = run(task);
+        if stores_address(task, is_reviewed) {
+            HAS_STORED_ADDRESS.store(true, Relaxed);
+        }
         let changed = self.take_back(listed.0);
-        std::mem::forget(listed);
         changed.map_or(outcome, |number| Err(refusal(task, number)))
     }
 
-    fn lend(&self, task: &mut Task<'_>, list: &Mutex<Vec<Input>>) {
-        // A library may have installed a handler of its own, which would take a store for a crash.
-        if self.count_task() && replace_handler(None).sa_sigaction != on_fault as *const () as usize
-        {
-            self.writable.store(u64::MAX, Relaxed);
-        }
+    /// Lists the task's inputs. If it `may_skip` some, and that costs less, it hashes only those that
+    /// its pointers can reach.
+    fn lend(&self, task: &mut Task<'_>, list: &Mutex<Vec<Input>>, may_skip: bool) {
         let loan = Loan(!self.writable.load(Relaxed));
         LOAN.set(loan);
-        task.writes.iter_mut().for_each(arena::adopt);
+        let mut writable_regions = 0;
+        for (output, &field) in task.writes.iter_mut().zip(&task.launch.writes) {
+            arena::adopt(output, field);
+            writable_regions |= region_bit(output.as_ptr().addr());
+        }
         let mut inputs = lock(list);
         let mut add = |number, bytes: &[u8]| {
-            let start = bytes.as_ptr().expose_provenance();
-            let before = xxh3_64(bytes);
-            let addresses = start..start + bytes.len();
-            inputs.push(Input { number, addresses, before, faults: 0 });
+            inputs.push(Input { number, addresses: addresses(bytes), before: None, faults: 0 });
         };
         // Of a tile that runs in bands, a task is given only its own.
         for (number, (stored, &field)) in task.reads.iter().zip(&task.launch.reads).enumerate() {
@@ -166,16 +207,32 @@ impl Guard {
             if task.schema.fills_margins(*channel) {
                 continue;
             }
-            for halo in halos.iter().filter(|_| !task.launch.receives.contains(&channel.field)) {
+            for halo in halos {
+                if task.launch.receives.contains(&channel.field) {
+                    writable_regions |= region_bit(halo.data.as_ptr().addr());
+                    continue;
+                }
                 if loan.0 & bit(number) != 0 && halo.data.len() >= SHARED_HALO_BYTES_MIN {
                     _ = arena::share(&halo.data);
                 }
                 add(number, &halo.data);
             }
         }
+        let lent_writable = inputs.iter().filter(|it| loan.0 & bit(it.number) == 0);
+        let reach =
+            lent_writable.fold(writable_regions, |all, it| all | region_bit(it.addresses.start));
+        let is_safe = |input: &Input| region_bit(input.addresses.start) & !reach != 0;
+        let safe_bytes: usize =
+            inputs.iter().filter(|it| is_safe(it)).map(|it| it.addresses.len()).sum();
+        // Whoever opens the view from now on finds these inputs, and hashes them.
+        let skips = may_skip
+            && !IS_OPEN.load(Relaxed)
+            && safe_bytes >= UNHASHED_BYTES_MIN.max(leftovers::stack_bytes() / 2);
+        inputs.iter_mut().filter(|it| !skips || !is_safe(it)).for_each(Input::note_hash);
+        ARE_CLEARED.set(skips);
     }
 
-    /// Returns whether the handler is due for a review, which takes a system call.
+    /// Returns whether this task is due for the checks that take too long for every one.
     fn count_task(&self) -> bool {
         let tasks = self.tasks.get_or_default();
         tasks.set(tasks.get() + 1);
@@ -187,7 +244,7 @@ impl Guard {
         let (mut changed, mut faulted) = (None, 0);
         for input in lock(list).drain(..) {
             faulted |= if input.faults > 0 { bit(input.number) } else { 0 };
-            if input.before != input.hash() {
+            if input.before.is_some_and(|before| before != input.hash()) {
                 changed = changed.or(Some(input.number));
             }
         }
@@ -195,10 +252,24 @@ impl Guard {
             // It would fault in every task, which is slow.
             self.writable.fetch_or(faulted, Relaxed);
             let _view = lock(&VIEW);
-            arena::existing().map(Arena::close_view);
+            IS_OPEN.store(!arena::existing().is_some_and(Arena::close_view), Relaxed);
         }
         changed
     }
+}
+
+/// Whether an output holds an address within one. Unless it `reads_all`, it reads only the types that
+/// are wide enough for an address, and are not floats.
+fn stores_address(task: &Task<'_>, reads_all: bool) -> bool {
+    let Some(arena) = arena::existing() else { return false };
+    let is_in_output = |word| task.writes.iter().any(|it| addresses(it).contains(&word));
+    let is_address = |word| arena.has_address(word) && is_in_output(word);
+    task.launch.writes.iter().zip(&*task.writes).any(|(&field, output)| {
+        let is_wide =
+            matches!(task.schema.field(field).layout.dtype(), Some(Dtype::I64 | Dtype::U64));
+        let window = if reads_all || is_wide { task.window(field, output.len()) } else { 0..0 };
+        output[window].as_chunks().0.iter().map(|&it| usize::from_ne_bytes(it)).any(is_address)
+    })
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -256,13 +327,17 @@ fn allow_store(address: usize) -> bool {
     let address = address.wrapping_sub(Arena::VIEW_DISTANCE);
     let Some(arena) = arena::existing().filter(|it| it.has_address(address)) else { return false };
     let (_view, mut hit) = (lock(&VIEW), None);
+    let was_open = IS_OPEN.swap(true, Relaxed);
     for list in &RUNNING {
         for input in lock(list).iter_mut() {
+            // Any task's inputs may lie in the pages that are opened.
+            input.note_hash();
             if input.addresses.contains(&address) {
                 input.faults += 1;
                 hit = (input.faults <= FAULTS_MAX).then(|| input.addresses.clone());
             }
         }
     }
+    IS_OPEN.store(was_open || hit.is_some(), Relaxed);
     hit.is_some_and(|addresses| arena.open_view(addresses))
 }

@@ -18,6 +18,7 @@ mod generators;
 mod guard;
 mod instance;
 mod last_words;
+mod leftovers;
 mod level;
 mod library;
 mod linker;
@@ -48,7 +49,7 @@ use std::sync::{Arc, Once};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Buffer, CodeHash, Kernel, KernelError, KernelSpec, Schema, Task, run_and_flood,
+    Buffer, CodeHash, FieldId, Kernel, KernelError, KernelSpec, Schema, Task, run_and_flood,
 };
 
 use self::apart::Apart;
@@ -221,7 +222,7 @@ impl Kernel for NativeKernel {
         self.library.is_bound_to_threads
     }
 
-    fn sharer(&self) -> Option<fn(&mut Buffer)> {
+    fn sharer(&self) -> Option<fn(&mut Buffer, FieldId)> {
         Some(arena::adopt)
     }
 

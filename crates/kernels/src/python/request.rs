@@ -13,8 +13,8 @@ pub fn arguments(
     task: &mut Task<'_>,
     made: &mut Vec<Buffer>,
 ) -> Result<Vec<Given>, KernelError> {
-    for written in &mut *task.writes {
-        arena::adopt(written);
+    for (written, &field) in task.writes.iter_mut().zip(&task.launch.writes) {
+        arena::adopt(written, field);
         // Asking for a mutable pointer makes the buffer free any private copy that it had before it
         // was shared.
         _ = written.as_mut_ptr();

@@ -16,7 +16,7 @@ pub struct Need {
     pub field: FieldId,
     pub bytes: usize,
     /// Moves it to the kind of memory that the field's kernels use.
-    pub sharer: Option<fn(&mut Buffer)>,
+    pub sharer: Option<fn(&mut Buffer, FieldId)>,
 }
 
 /// One run's spare buffers. No field has both a spare and a second copy of its own.
@@ -75,7 +75,7 @@ impl Prefault {
             // Unlike `zeroed`, this writes to every page.
             let mut buffer = Buffer::reserved(need.bytes);
             buffer.resize(need.bytes);
-            need.sharer.inspect(|share| share(&mut buffer));
+            need.sharer.inspect(|share| share(&mut buffer, need.field));
             spares.0.lock().place_for(&need).map(|ready| ready.insert(need.field, buffer));
         }
     }

@@ -134,7 +134,9 @@ impl KernelCall {
         if let Some(share) = kernel.sharer() {
             for &field in &launch.reads {
                 let private = Some(partition.field(field, schema)).filter(|it| !it.is_shared());
-                private.and_then(Arc::get_mut).map(share);
+                if let Some(buffer) = private.and_then(Arc::get_mut) {
+                    share(buffer, field);
+                }
             }
         }
         self.gather(context, launch, band, partition).ok_or_else(|| {
