@@ -1,0 +1,187 @@
+"""A native kernel's stray write to an input fails the job, whether or not its inputs are hashed.
+
+The fields are large enough, and the write is late enough, for a worker to skip the hashes if it may.
+Each test has its own worker, since one that has seen an address in a field hashes from then on.
+"""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from support import Cluster
+
+import stencil
+from stencil import write
+
+LATE, ITEMS = 37, 1 << 18
+REFUSAL = f"`look`.*iteration {LATE}.*read-only"
+SOURCE = f"""
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+#include "stencil.h"
+#define NOINLINE __attribute__((noipa))
+typedef volatile double *pointer;
+DECLARATIONS
+int step(stencil_task *task) {{
+  pointer u = stencil_write(task, 0, STENCIL_F64, 1).data;
+  int64_t *words = stencil_write(task, 1, STENCIL_I64, 1).data;
+  u[0] += 1;
+  LEAVE;
+  return STENCIL_OK;
+}}
+int idle(stencil_task *task) {{ return STENCIL_OK; }}
+int look(stencil_task *task) {{
+  pointer u = stencil_read(task, 0, STENCIL_F64, 1).data;
+  pointer out = stencil_write(task, 1, STENCIL_F64, 1).data;
+  int64_t *words = stencil_read(task, 2, STENCIL_I64, 1).data;
+  if (task->iteration == {LATE} && task->partition == LAST) {{ BREACH; }}
+  return STENCIL_OK;
+}}
+"""
+KEPT = "static pointer kept, first;"
+KEEP = "kept = u; if (task->partition == 0) first = u"
+# A library that calls `close` has no twin, which would also notice its state.
+NO_TWIN = "void untwin(void) { close(-1); }"
+POKE = "static void *poke(void *at) { *(pointer)at += 1000; return 0; }"
+# It leaves a pointer in some memory. Given none, it writes through whichever it finds there.
+ON_THE_STACK = """
+NOINLINE static void use(pointer given, int depth) {
+  pointer volatile slots[depth];
+  for (int i = 0; i < 256 && given; i++) slots[i] = given;
+  if (!given) *slots[128] += 1000;
+}"""
+# It writes through any copy of its input's writable address that the worker has left.
+SWEEPS_THE_STACK = """
+NOINLINE static void sweep(pointer input) {
+  volatile uintptr_t slots[2048];
+  for (int i = 0; i < 2048; i++)
+    if (slots[i] == (uintptr_t)input - (1ul << 43)) *(pointer)slots[i] += 1000;
+}"""
+
+
+@pytest.fixture
+def worker(tmp_path: Path) -> Iterator[Path]:
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        yield cluster.folder
+
+
+def run(
+    worker: Path,
+    breach: str,
+    declarations: str = "",
+    leave: str = "",
+    *,
+    tiles: int = 1,
+    between: int = 0,
+    reads: str = "u",
+) -> tuple[float, float]:
+    """Launches `step` on `u`, and then `look`. So many fields lie `between` `u` and its output."""
+    text = SOURCE.replace("DECLARATIONS", declarations).replace("LEAVE", leave)
+    source = worker.with_name("k.c")
+    source.write_text(text.replace("BREACH", breach).replace("LAST", str(tiles - 1)))
+    kernels = stencil.build(source, flags=["-w"])
+    with stencil.Job(cluster=worker) as job:
+        grid, others = job.grid((ITEMS * tiles,), tiles=(tiles,)), [*map(str, range(between))]
+        fields = {name: grid.field(name) for name in ["u", *others, "out", "other"]}
+        words = grid.field("words", dtype="int64")
+        for _ in job.steps(LATE + 3):
+            job.launch(kernels.step, write(fields["u"]), write(words))
+            for name in others:
+                job.launch(kernels.idle, write(fields[name]))
+            job.launch(kernels.look, fields[reads], write(fields["out"]), words)
+        return fields["u"].fetch()[0], fields["out"].fetch()[0]
+
+
+@pytest.mark.parametrize("library", [("", ""), (KEPT + NO_TWIN, KEEP)], ids=["no state", "state"])
+def test_a_copy_out_passes(worker: Path, library: tuple[str, str]) -> None:
+    assert run(worker, "*u = *u", *library) == (LATE + 3, 0)
+
+
+@pytest.mark.parametrize("breach", ["*u += 1000", "out[u - out] += 1000"])
+def test_a_library_with_no_state(worker: Path, breach: str) -> None:
+    with pytest.raises(stencil.JobFailed, match=REFUSAL):
+        run(worker, breach)
+
+
+@pytest.mark.parametrize(
+    ("breach", "more", "between"),
+    [
+        ("*u += 1000", "", 0),
+        ("*kept += 1000", "", 0),
+        ("memset(kept, 1, 4096)", "", 0),
+        ('read(open("/dev/zero", O_RDONLY), kept, 8)', "", 0),
+        ("pthread_t it; pthread_create(&it, 0, poke, kept); pthread_join(it, 0)", POKE, 0),
+        ("*kept += 1000", "", 30),
+    ],
+    ids=["given", "kept", "memset", "read", "thread", "many fields"],
+)
+def test_a_library_with_state(worker: Path, breach: str, more: str, between: int) -> None:
+    with pytest.raises(stencil.JobFailed, match=REFUSAL):
+        run(worker, breach, KEPT + NO_TWIN + more, KEEP, between=between)
+
+
+@pytest.mark.parametrize(
+    ("breach", "tiles", "reads"),
+    [
+        ("*kept += 1; *out = *u; *kept -= 1", 1, "u"),
+        ("*kept += 1000", 1, "other"),
+        ("*first += 1000", 2, "u"),
+    ],
+    ids=["undone", "another field", "another tile"],
+)
+def test_a_write_that_no_hash_shows(worker: Path, breach: str, tiles: int, reads: str) -> None:
+    with pytest.raises(stencil.JobFailed, match="`look`"):
+        run(worker, breach, KEPT, KEEP, tiles=tiles, reads=reads)
+
+
+def test_a_pointer_that_is_first_kept_late(worker: Path) -> None:
+    with pytest.raises(stencil.JobFailed, match="`look`"):
+        run(worker, "if (kept) *kept += 1000", KEPT, f"if (task->iteration == {LATE}) kept = u")
+
+
+def test_an_index_that_reaches_the_next_block(worker: Path) -> None:
+    """With thirty fields between them, the input and the output lie in one region."""
+    breach = f"for (long i = -4 * {ITEMS}; i < -64; i++) if (out[i] == {LATE + 1}) out[i] = 0"
+    with pytest.raises(stencil.JobFailed, match=REFUSAL):
+        run(worker, breach, between=30)
+
+
+def test_and_one_that_would_if_fields_lay_together(worker: Path) -> None:
+    breach = f"for (long i = -4 * {ITEMS}; i < -64; i++) if (out[i] == {LATE + 1}) out[i] = 0"
+    assert run(worker, breach) == (LATE + 3, 0)
+
+
+@pytest.mark.parametrize("depth", [1024, 50_000, 2_000_000])
+def test_a_pointer_that_was_left_on_the_stack(worker: Path, depth: int) -> None:
+    """It is null by then, which is a crash, or else the input has been hashed."""
+    leave = f"if (task->iteration == {LATE}) use(u, {depth})"
+    with pytest.raises(stencil.JobFailed, match="`look`"):
+        run(worker, f"use(0, {depth})", ON_THE_STACK, leave)
+
+
+def test_the_worker_leaves_none_there(worker: Path) -> None:
+    breach = "stencil_read(task, 0, STENCIL_F64, 1); sweep(u)"
+    assert run(worker, breach, SWEEPS_THE_STACK) == (LATE + 3, 0)
+
+
+@pytest.mark.parametrize(
+    "allocate", ["malloc(800)", "realloc(malloc(8), 800)", "aligned_alloc(16, 800)"]
+)
+def test_a_pointer_that_was_left_on_the_heap(worker: Path, allocate: str) -> None:
+    use = f"""NOINLINE static void use(pointer given) {{
+      pointer volatile *slots = {allocate};
+      if (given) slots[50] = given; else *slots[50] += 1000;
+      free((void *)slots);
+    }}"""
+    with pytest.raises(stencil.JobFailed, match="`look`"):
+        run(worker, "use(0)", use, "use(u)")
+
+
+def test_a_pointer_that_was_left_in_a_field(worker: Path) -> None:
+    leave = f"if (task->iteration == {LATE}) words[9] = (int64_t)(u + 5)"
+    with pytest.raises(stencil.JobFailed, match=REFUSAL):
+        run(worker, "*(pointer)words[9] += 1000", leave=leave)
