@@ -37,7 +37,7 @@ pub use store::{
 };
 pub use testing::{MemoryDisk, plain_write};
 pub use transfer::{
-    Claim, Outcome, Piece, Router, StoreServer, Transfer, WriteError, lift_throttles, read_packs,
+    Claim, Delivery, Piece, Router, StoreServer, Transfer, WriteError, lift_throttles, read_packs,
     write_shard,
 };
 

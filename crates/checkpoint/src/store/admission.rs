@@ -5,7 +5,7 @@ use stencil_protocol::PackId;
 
 use super::Store;
 use super::writer::reserve_bytes;
-use crate::{Claim, Disk, Outcome};
+use crate::{Claim, Delivery, Disk};
 
 /// A piece that a store is asked to keep.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,14 +19,14 @@ pub struct Offer {
 }
 
 /// A store's answer to an [`Offer`]. An error is its refusal.
-pub type Admission = Result<(), Outcome>;
+pub type Admission = Result<(), Delivery>;
 
 impl<D: Disk> Store<D> {
     /// Answers an offer, on a machine that has `backlog` bytes of its own left to send, and `arriving`
     /// bytes on their way in. It costs O(packs).
     pub fn admit(&self, offer: &Offer, backlog: u64, arriving: u64) -> Admission {
         if backlog > offer.claim.backlog_max {
-            return Err(Outcome::Busy);
+            return Err(Delivery::Busy);
         }
         let first = offer.packs.first().filter(|_| !offer.claim.is_last_resort);
         let Some((first, (free, total))) = first.and_then(|it| Some((it, self.disk.space()?)))
@@ -43,6 +43,6 @@ impl<D: Disk> Store<D> {
         let fits = |bytes: u64, room: u64| bytes <= room.saturating_sub(reserve_bytes(total));
         let has_room =
             fits(arriving.saturating_add(offer.bytes), free) && fits(share.saturating_mul(2), room);
-        has_room.then_some(()).ok_or(Outcome::Crowded)
+        has_room.then_some(()).ok_or(Delivery::Crowded)
     }
 }

@@ -4,7 +4,7 @@ use stencil_model::{FieldId, PartitionId};
 use stencil_protocol::{CheckpointId, JobId, PackId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::transfer::Request;
+use crate::transfer::Ask;
 use crate::{MemoryDisk, Store, pack};
 
 const ID: PackId =
@@ -14,7 +14,7 @@ const ID: PackId =
 /// zero, a checksum is forged after that many more, as no fuzzer would find a header's by itself.
 pub fn packs(input: &[u8]) {
     let Some((&sealed, bytes)) = input.split_first() else { return };
-    drop(postcard::from_bytes::<Request>(bytes));
+    drop(postcard::from_bytes::<Ask>(bytes));
     pack::parse_file_name(&String::from_utf8_lossy(bytes));
 
     let mut bytes = bytes.to_vec();
@@ -37,7 +37,7 @@ fn damaged_packs_cause_no_panic() {
     let sound = pack::encode(ID, (0..3).map(partition).collect());
     let is_header = |&at: &usize| sound[at..].starts_with(&xxh3_64(&sound[..at]).to_le_bytes());
     let header = (1..sound.len()).find(is_header).unwrap() as u8;
-    let request = postcard::to_stdvec(&Request::Get(ID, Some(vec![PartitionId(1)]))).unwrap();
+    let request = postcard::to_stdvec(&Ask::Get(ID, Some(vec![PartitionId(1)]))).unwrap();
     let seeds = [(0, &sound), (header, &sound), (0, &request), (0, &pack::file_name(ID).into())];
     let seeds = seeds.map(|(sealed, bytes)| [&[sealed], &bytes[..]].concat());
     stencil_mangle::check("packs", packs, &seeds, 5000);

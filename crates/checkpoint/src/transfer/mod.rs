@@ -1,6 +1,6 @@
 //! Moving packs between workers and stores.
 //!
-//! A connection carries one [`Request`], and the key of the bulk frames in which packs then travel.
+//! A connection carries one [`Ask`], and the key of the bulk frames in which packs then travel.
 //! No frame spans two packs, and a pack ends where its header says.
 
 mod pieces;
@@ -24,18 +24,18 @@ use stencil_protocol::PackId;
 
 pub use self::pieces::Piece;
 pub use self::read::read_packs;
-pub use self::router::{Claim, Outcome, Router, Transfer};
+pub use self::router::{Claim, Delivery, Router, Transfer};
 pub use self::server::StoreServer;
 pub use self::throttle::lift_throttles;
 pub use self::write::{WriteError, write_shard};
 use crate::{Admission, Offer, StoreError};
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Request {
+pub(crate) enum Ask {
     /// The store gives its [`Admission`]. If it agrees, the packs follow, and it gives its
     /// [`Verdict`] once they are synced.
     Put(Offer),
-    /// The store offers these packs of its own to another, and gives the [`Outcome`]. It declines unless
+    /// The store offers these packs of its own to another, and gives the [`Delivery`]. It declines unless
     /// its machine has less left to send than the worker's `backlog`, and stops if the worker hangs up.
     PassOn { offer: Offer, to: SocketAddr, backlog: u64 },
     /// A worker of the store's machine says how many bytes it has left to send, whenever that changes.
@@ -51,7 +51,7 @@ type Verdict = Result<(), String>;
 async fn ask(
     access: &Access,
     store: SocketAddr,
-    request: &Request,
+    request: &Ask,
     key: &BulkKey,
     timeout: Duration,
 ) -> Result<Connection, StoreError> {

@@ -14,7 +14,7 @@ use stencil_protocol::worker::PackRead;
 use stencil_protocol::{PackId, Timeouts};
 use tokio::task::JoinSet;
 
-use super::{Request, Verdict, ask, within};
+use super::{Ask, Verdict, ask, within};
 use crate::StoreError;
 use crate::pack::{Decoder, file_name};
 
@@ -130,7 +130,7 @@ impl Download {
         wanted: Option<Vec<PartitionId>>,
     ) -> Result<Self, StoreError> {
         let key = BulkKey::random()?;
-        let connection = ask(access, store, &Request::Get(pack, wanted), &key, timeout).await?;
+        let connection = ask(access, store, &Ask::Get(pack, wanted), &key, timeout).await?;
         let mut download = Self { connection, frames: BulkReceiver::new(&key), timeout };
         Frame::decode::<Verdict>(download.next_chunk().await?)?.map_err(StoreError::Remote)?;
         Ok(download)

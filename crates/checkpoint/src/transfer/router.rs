@@ -47,7 +47,7 @@ pub struct Claim {
 
 /// What came of a [`Transfer`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Outcome {
+pub enum Delivery {
     /// The copy is synced.
     Stored,
     /// The store has too much else to do.
@@ -166,20 +166,20 @@ impl Router {
     }
 
     /// Takes in what came of a transfer. One that was dropped is ignored.
-    pub fn on_outcome(&mut self, transfer: Transfer, outcome: &Outcome, now_ms: u64) {
+    pub fn on_outcome(&mut self, transfer: Transfer, outcome: &Delivery, now_ms: u64) {
         let Some(index) = self.running.iter().position(|it| it.0 == transfer) else { return };
         let ran = self.running.swap_remove(index);
         let Transfer { piece, from, to, .. } = transfer;
-        if from.is_some() && matches!(outcome, Outcome::Stored | Outcome::SourceBusy) {
-            self.is_helped = *outcome == Outcome::Stored;
+        if from.is_some() && matches!(outcome, Delivery::Stored | Delivery::SourceBusy) {
+            self.is_helped = *outcome == Delivery::Stored;
         }
         match (outcome, from) {
-            (Outcome::Stored, _) => self.on_stored(ran, now_ms),
-            (Outcome::Crowded, _) => self.crowded |= bit(to),
-            (Outcome::SourceBusy, Some(from)) => self.peers[from].passing_on.lengthen(now_ms),
-            (Outcome::Busy | Outcome::SourceBusy, _) => self.peers[to].taking.lengthen(now_ms),
-            (Outcome::Failed(_), Some(_)) => self.pieces[piece].is_direct_only = true,
-            (Outcome::Failed(_), None) => self.failed |= bit(to),
+            (Delivery::Stored, _) => self.on_stored(ran, now_ms),
+            (Delivery::Crowded, _) => self.crowded |= bit(to),
+            (Delivery::SourceBusy, Some(from)) => self.peers[from].passing_on.lengthen(now_ms),
+            (Delivery::Busy | Delivery::SourceBusy, _) => self.peers[to].taking.lengthen(now_ms),
+            (Delivery::Failed(_), Some(_)) => self.pieces[piece].is_direct_only = true,
+            (Delivery::Failed(_), None) => self.failed |= bit(to),
         }
         for overtaken in self.running.clone() {
             if self.is_done(overtaken.0.piece) {

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use super::read::{Download, attempts};
 use super::throttle::Throttle;
 use super::upload::Upload;
-use super::{Offer, Outcome, Request, Verdict, within};
+use super::{Ask, Delivery, Offer, Verdict, within};
 use crate::{Folder, Store, StoreError};
 
 /// How long a store waits for a peer that has fallen silent.
@@ -94,11 +94,11 @@ pub async fn serve(
         connection.recv().await
     });
     let outcome = match request.await {
-        Ok((Request::Put(offer), key)) => take(store, writes, connection, &key, &offer).await,
-        Ok((Request::PassOn { offer, to, backlog }, _)) => {
+        Ok((Ask::Put(offer), key)) => take(store, writes, connection, &key, &offer).await,
+        Ok((Ask::PassOn { offer, to, backlog }, _)) => {
             let place = writes.places.try_acquire().ok().filter(|_| writes.totals().0 < backlog);
             let outcome = match place {
-                None => Ok(Outcome::SourceBusy),
+                None => Ok(Delivery::SourceBusy),
                 Some(_place) => {
                     writes.note(connection, Load::PassedOn(offer.bytes));
                     tokio::select! {
@@ -107,17 +107,17 @@ pub async fn serve(
                     }
                 }
             };
-            let outcome = outcome.unwrap_or_else(|why| Outcome::Failed(why.to_string()));
+            let outcome = outcome.unwrap_or_else(|why| Delivery::Failed(why.to_string()));
             within(SILENCE_MAX, connection.send(&outcome)).await
         }
-        Ok((Request::Backlog, _)) => loop {
+        Ok((Ask::Backlog, _)) => loop {
             // A worker that has stopped must not keep its store from taking pieces.
             match within(SILENCE_MAX, connection.recv()).await {
                 Ok(bytes) => writes.note(connection, Load::Backlog(bytes)),
                 Err(why) => break Err(why),
             }
         },
-        Ok((Request::Get(pack, wanted), key)) => send(store, connection, key, pack, wanted).await,
+        Ok((Ask::Get(pack, wanted), key)) => send(store, connection, key, pack, wanted).await,
         Err(why) => Err(why),
     };
     writes.loads.lock().remove(&peer);
@@ -136,7 +136,7 @@ async fn take(
 ) -> Result<(), StoreError> {
     let (place, (backlog, arriving)) = (writes.places.try_acquire(), writes.totals());
     let admission =
-        if place.is_ok() { store.admit(offer, backlog, arriving) } else { Err(Outcome::Busy) };
+        if place.is_ok() { store.admit(offer, backlog, arriving) } else { Err(Delivery::Busy) };
     if admission.is_err() {
         return within(SILENCE_MAX, connection.send(&admission)).await;
     }
@@ -152,7 +152,7 @@ async fn pass_on(
     access: &Access,
     offer: Offer,
     to: SocketAddr,
-) -> Result<Outcome, StoreError> {
+) -> Result<Delivery, StoreError> {
     let packs = offer.packs.clone();
     let mut upload = match Upload::begin(access, to, offer).await? {
         Ok(upload) => upload,

@@ -15,9 +15,9 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const OTHER: PackId =
     PackId { job: JobId(1), checkpoint: CheckpointId(1), shard: ShardId(1), field: FieldId(0) };
 
-fn put_other() -> Request {
+fn put_other() -> Ask {
     let claim = Claim { backlog_max: u64::MAX, is_last_resort: true };
-    Request::Put(Offer { packs: vec![OTHER], bytes: 0, claim })
+    Ask::Put(Offer { packs: vec![OTHER], bytes: 0, claim })
 }
 
 /// Writes a tiny pack of the same checkpoint as [`OTHER`].

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stencil_net::{Access, BULK_FRAME_BYTES, BulkKey, BulkSender, CONNECT_TIMEOUT, Connection};
 
-use super::{Admission, Offer, Outcome, Request, Verdict, ask, within};
+use super::{Admission, Ask, Delivery, Offer, Verdict, ask, within};
 use crate::StoreError;
 
 /// How long a store may take to answer an offer.
@@ -24,9 +24,9 @@ impl Upload {
         access: &Access,
         store: SocketAddr,
         offer: Offer,
-    ) -> Result<Result<Self, Outcome>, StoreError> {
+    ) -> Result<Result<Self, Delivery>, StoreError> {
         let key = BulkKey::random()?;
-        let mut connection = ask(access, store, &Request::Put(offer), &key, DIAL_MAX).await?;
+        let mut connection = ask(access, store, &Ask::Put(offer), &key, DIAL_MAX).await?;
         let admission: Admission = within(DIAL_MAX, connection.recv()).await?;
         Ok(admission.map(|()| Self { connection, frames: BulkSender::new(key) }))
     }
@@ -40,8 +40,8 @@ impl Upload {
     }
 
     /// Waits until the store has synced all the packs.
-    pub async fn finish(mut self) -> Result<Outcome, StoreError> {
+    pub async fn finish(mut self) -> Result<Delivery, StoreError> {
         let verdict: Verdict = within(SYNC_MAX, self.connection.recv()).await?;
-        Ok(verdict.map_or_else(Outcome::Failed, |()| Outcome::Stored))
+        Ok(verdict.map_or_else(Delivery::Failed, |()| Delivery::Stored))
     }
 }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::throttle::Throttle;
 use super::upload::{DIAL_MAX, SYNC_MAX, Upload};
-use super::{Offer, Outcome, Piece, Request, Router, Transfer, ask, silent_for, within};
+use super::{Ask, Delivery, Offer, Piece, Router, Transfer, ask, silent_for, within};
 use crate::pack::{self, Encoder};
 use crate::{COPIES, StoreError};
 
@@ -102,7 +102,7 @@ pub async fn write_shard(
             },
             () = sleep_until(wake.unwrap_or_else(|| Instant::now() + SYNC_MAX)) => continue,
         };
-        if let Outcome::Failed(why) = &outcome {
+        if let Delivery::Failed(why) = &outcome {
             let (store, from) =
                 (write.stores[transfer.to], transfer.from.map(|it| write.stores[it]));
             tracing::warn!(%store, ?from, %why, "a store did not take a piece of a checkpoint");
@@ -130,8 +130,7 @@ async fn report_backlog(
     store: SocketAddr,
     mut backlog: watch::Receiver<u64>,
 ) -> Result<(), StoreError> {
-    let mut connection =
-        ask(&access, store, &Request::Backlog, &BulkKey::random()?, DIAL_MAX).await?;
+    let mut connection = ask(&access, store, &Ask::Backlog, &BulkKey::random()?, DIAL_MAX).await?;
     loop {
         let bytes = *backlog.borrow_and_update();
         connection.send(&bytes).await?;
@@ -148,19 +147,19 @@ impl Save {
         piece: Arc<Piece>,
         backlog: u64,
         has_copy: watch::Receiver<bool>,
-    ) -> Outcome {
+    ) -> Delivery {
         let offer = Offer { packs: piece.ids(), bytes: piece.bytes, claim };
         let outcome = match from {
             Some(from) => {
-                let request = Request::PassOn { offer, to: self.stores[to], backlog };
+                let request = Ask::PassOn { offer, to: self.stores[to], backlog };
                 self.pass_on(self.stores[from], &request).await
             }
             None => self.send(offer, to, &piece, has_copy).await,
         };
-        outcome.unwrap_or_else(|why| Outcome::Failed(why.to_string()))
+        outcome.unwrap_or_else(|why| Delivery::Failed(why.to_string()))
     }
 
-    async fn pass_on(&self, from: SocketAddr, request: &Request) -> Result<Outcome, StoreError> {
+    async fn pass_on(&self, from: SocketAddr, request: &Ask) -> Result<Delivery, StoreError> {
         let mut connection =
             ask(&self.access, from, request, &BulkKey::random()?, DIAL_MAX).await?;
         within(SYNC_MAX, connection.recv()).await
@@ -172,7 +171,7 @@ impl Save {
         to: usize,
         piece: &Piece,
         mut has_copy: watch::Receiver<bool>,
-    ) -> Result<Outcome, StoreError> {
+    ) -> Result<Delivery, StoreError> {
         let begin = Upload::begin(&self.access, self.stores[to], offer);
         let mut upload = match self.unless_stalled(&mut has_copy, begin).await? {
             Ok(upload) => upload,

@@ -1,7 +1,7 @@
 //! Where a worker's pieces go, and which of them a store takes.
 
 use proptest::prelude::*;
-use stencil_checkpoint::{Copysets, Manifest, Outcome, Router, Transfer};
+use stencil_checkpoint::{Copysets, Delivery, Manifest, Router, Transfer};
 use stencil_model::{FieldId, PartitionId};
 use stencil_protocol::worker::ShardWrite;
 
@@ -22,7 +22,7 @@ fn order(machines: u16) -> ShardWrite {
 /// transfers that made a copy.
 fn save(
     write: &ShardWrite,
-    mut answer: impl FnMut(Transfer) -> (u64, Outcome),
+    mut answer: impl FnMut(Transfer) -> (u64, Delivery),
 ) -> (u64, Vec<Transfer>) {
     let mut router = Router::new(write, [1000; PIECES], 0);
     let (mut now_ms, mut running, mut stored) = (0, Vec::new(), Vec::new());
@@ -44,7 +44,7 @@ fn save(
             .expect("it is stuck");
         assert!(now_ms < 100_000_000, "it goes on for ever");
         for (_, transfer, outcome) in running.extract_if(.., |it| it.0 == now_ms) {
-            stored.extend((outcome == Outcome::Stored).then_some(transfer));
+            stored.extend((outcome == Delivery::Stored).then_some(transfer));
             router.on_outcome(transfer, &outcome, now_ms);
         }
         running.retain(|it| !router.is_done(it.1.piece));
@@ -60,8 +60,8 @@ fn holders(stored: &[Transfer], piece: usize) -> u32 {
 fn among_equal_stores_each_piece_has_three_copies_and_one_is_at_home() {
     for machines in [3, 4, 7, 100] {
         let (_, stored) = save(&order(machines), |it| match it.from {
-            None => (100, Outcome::Stored),
-            Some(_) => (1, Outcome::SourceBusy),
+            None => (100, Delivery::Stored),
+            Some(_) => (1, Delivery::SourceBusy),
         });
         assert_eq!(stored.len(), 3 * PIECES);
         assert!((0..PIECES).all(|piece| holders(&stored, piece) & 1 == 1));
@@ -72,16 +72,16 @@ fn among_equal_stores_each_piece_has_three_copies_and_one_is_at_home() {
 fn a_worker_with_a_slow_link_sends_little_more_than_its_state() {
     let is_over_link = |it: &Transfer| it.from.is_none() && it.to != 0;
     let (_, stored) =
-        save(&order(9), |it| (if is_over_link(&it) { 1000 } else { 100 }, Outcome::Stored));
+        save(&order(9), |it| (if is_over_link(&it) { 1000 } else { 100 }, Delivery::Stored));
     assert!(stored.iter().filter(|it| is_over_link(it)).count() <= PIECES + 2);
 }
 
 #[test]
 fn no_hung_store_delays_a_save_much_even_the_workers_own() {
-    let (usual_ms, _) = save(&order(9), |_| (1000, Outcome::Stored));
+    let (usual_ms, _) = save(&order(9), |_| (1000, Delivery::Stored));
     for hung in 0..7 {
         let (time_ms, _) =
-            save(&order(9), |it| (if it.to == hung { 1 << 24 } else { 1000 }, Outcome::Stored));
+            save(&order(9), |it| (if it.to == hung { 1 << 24 } else { 1000 }, Delivery::Stored));
         assert!(time_ms <= 2 * usual_ms, "{time_ms} ms against {usual_ms}, with store {hung}");
     }
 }
@@ -91,8 +91,8 @@ fn a_crowded_store_gets_pieces_only_if_no_other_would_do() {
     for (crowded, expected) in [(0b1, 0), (0b100, 0), (0b11100, PIECES)] {
         let is_crowded = |it: &Transfer| crowded & 1 << it.to != 0;
         let (_, stored) = save(&order(5), |it| match is_crowded(&it) && !it.claim.is_last_resort {
-            true => (1, Outcome::Crowded),
-            false => (100, Outcome::Stored),
+            true => (1, Delivery::Crowded),
+            false => (100, Delivery::Stored),
         });
         assert_eq!(stored.iter().filter(|it| is_crowded(it)).count(), expected);
     }
@@ -101,8 +101,8 @@ fn a_crowded_store_gets_pieces_only_if_no_other_would_do() {
 #[test]
 fn stores_that_stay_far_behind_are_used_in_the_end() {
     let (_, stored) = save(&order(9), |it| match it.claim.backlog_max < 1 << 40 {
-        true => (1, Outcome::Busy),
-        false => (100, Outcome::Stored),
+        true => (1, Delivery::Busy),
+        false => (100, Delivery::Stored),
     });
     assert!(stored.len() >= 3 * PIECES);
 }
@@ -116,12 +116,12 @@ proptest! {
     ) {
         let (write, mut draws) = (order(machines), draws.into_iter().chain([(1, 7)]).cycle());
         let (_, stored) = save(&write, |it| match draws.next().unwrap() {
-            (ms, _) if broken & 1 << it.to != 0 => (ms, Outcome::Failed(String::new())),
-            (ms, 0) => (ms, Outcome::Busy),
-            (ms, 1) if !it.claim.is_last_resort => (ms, Outcome::Crowded),
-            (ms, 2) if it.from.is_some() => (ms, Outcome::SourceBusy),
-            (ms, 3) if it.from.is_some() => (ms, Outcome::Failed(String::new())),
-            (ms, _) => (ms, Outcome::Stored),
+            (ms, _) if broken & 1 << it.to != 0 => (ms, Delivery::Failed(String::new())),
+            (ms, 0) => (ms, Delivery::Busy),
+            (ms, 1) if !it.claim.is_last_resort => (ms, Delivery::Crowded),
+            (ms, 2) if it.from.is_some() => (ms, Delivery::SourceBusy),
+            (ms, 3) if it.from.is_some() => (ms, Delivery::Failed(String::new())),
+            (ms, _) => (ms, Delivery::Stored),
         });
         let working = ((1_u32 << write.stores.len()) - 1) & !broken;
         for holders in (0..PIECES).map(|piece| holders(&stored, piece)) {

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 
-use stencil_checkpoint::{Offer, Outcome, Piece, Router, Transfer, pack};
+use stencil_checkpoint::{Delivery, Offer, Piece, Router, Transfer, pack};
 use stencil_protocol::worker::ShardWrite;
 use stencil_protocol::{Assignment, PackId};
 use stencil_worker::ShardData;
@@ -115,7 +115,7 @@ impl World {
         let source = from.map(|it| Host::of(save.write.stores[it]));
         if source.is_some_and(|it| self.backlog(it) >= save.router.backlog()) {
             return self
-                .later(save.pid, MS, move |it| it.end_transfer(&sending, Outcome::SourceBusy));
+                .later(save.pid, MS, move |it| it.end_transfer(&sending, Delivery::SourceBusy));
         }
         let (target, piece) = (Host::of(save.write.stores[to]), &save.pieces[piece]);
         let (offer, backlog) =
@@ -157,7 +157,7 @@ impl World {
         let done = move |world: &mut Self, stored: Option<()>| {
             world.end_transfer(
                 &sending,
-                stored.map_or(Outcome::Failed(String::new()), |()| Outcome::Stored),
+                stored.map_or(Delivery::Failed(String::new()), |()| Delivery::Stored),
             );
         };
         let Some(source) = from.map(|it| save.write.stores[it]) else {
@@ -190,7 +190,7 @@ impl World {
         packs.all(|(id, bytes)| self.store_pack(node, id, &bytes, false)).then_some(())
     }
 
-    fn end_transfer(&mut self, sending: &Sending, outcome: Outcome) {
+    fn end_transfer(&mut self, sending: &Sending, outcome: Delivery) {
         let Some(shared) = sending.save() else { return };
         shared.borrow_mut().router.on_outcome(sending.transfer, &outcome, self.now / MS);
         self.route(&shared);
