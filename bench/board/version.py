@@ -1,5 +1,6 @@
 """A build of Stencil, and how to run its commands."""
 
+import argparse
 import json
 import os
 import subprocess
@@ -37,7 +38,9 @@ class Version:
         path, *settings = rest.split(",")
         options = tuple(f"--{each}" for each in settings if each[0].islower())
         variables = dict(each.split("=", 1) for each in settings if each[0].isupper())
-        return cls(label, Path(path).resolve(strict=True), options, variables)
+        if not Path(path).exists():
+            raise argparse.ArgumentTypeError(f"{path} does not exist")
+        return cls(label, Path(path).resolve(), options, variables)
 
     def environment(self) -> dict[str, str]:
         packages = filter(None, [str(self.path), os.environ.get("PYTHONPATH")])

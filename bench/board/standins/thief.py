@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 
 from board import processes
 
-STALL_S = 0.012
+STALL_S = 0.020
 """The mean length of a stall. It is fitted: see journal/sick-machines-on-one-host.md."""
 REVIEW_S = 0.5
 """How often a machine's processes are listed, and the longest that it runs on an old share."""
