@@ -35,5 +35,5 @@ Waiting for two saves would measure a true cycle, but the fastest version would 
 **A save's start** comes from the controller's log. The first guess was the commit of the saved step, which needs only events. It gave 0 s for every paused save, whose step no earlier event has reached.
 
 **The reference.** A stage changes its window of the deep state only by stirring in one word, so `--compact` holds those words and computes each window when it is read.
-For 32 workers and 3,600 steps, that took 186 s and 0.2 GB in place of 74 GiB, on a busy host. The C kernel's levels do not read each other, so its reference does four at a time:
+For 32 workers and 3,600 steps, that took 186 s and 0.2 GB in place of 74 GiB, on a busy host. It gave the digest that the plain reference had recorded for 486 partitions of 119 MiB and 7,500 steps. The C kernel's levels do not read each other, so its reference does four at a time:
 369 MB in place of 2,586 for one worker's share, with the same digest and in about the same time. That time, about 0.8 s a step and worker on a busy host, still makes hours at full size.

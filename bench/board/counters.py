@@ -4,9 +4,10 @@ import bisect
 import contextlib
 import threading
 import time
-from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
+
+from board.background import in_background
 
 PERIOD_S = 0.25
 
@@ -36,22 +37,13 @@ def sample() -> Sample:
     return Sample(now_ms, sent, user + nice + system, hard + soft, disk, stolen, idle)
 
 
-@contextlib.contextmanager
-def recording(folder: Path, machine: str) -> Iterator[None]:
-    is_over = threading.Event()
-
-    def record() -> None:
+def recording(folder: Path, machine: str) -> contextlib.AbstractContextManager[None]:
+    def record(is_over: threading.Event) -> None:
         with (folder / f"{machine}.counters").open("a", buffering=1) as file:
             while not is_over.wait(PERIOD_S):
                 file.write(" ".join(map(str, sample())) + "\n")
 
-    thread = threading.Thread(target=record)
-    thread.start()
-    try:
-        yield
-    finally:
-        is_over.set()
-        thread.join()
+    return in_background(record)
 
 
 def read(folder: Path) -> dict[str, list[Sample]]:

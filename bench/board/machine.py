@@ -18,6 +18,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from board import counters, processes
+from board.background import in_background
 from board.job import Settings, failure, retry, run_job
 from board.schedule import PORTS_A_MACHINE, Cut, Layout, Run
 from board.version import ANSWER_TIMEOUT_S, Json
@@ -127,9 +128,9 @@ class Machine:
     @contextlib.contextmanager
     def _cutting_off(self, run: Run, cluster: Path, cut: Cut, pid: int) -> Iterator[None]:
         """Follows the job's events, and cuts off this machine's node when that is due."""
-        is_over, sockets = threading.Event(), contextlib.ExitStack()
+        sockets = contextlib.ExitStack()
 
-        def watch() -> None:
+        def watch(is_over: threading.Event) -> None:
             while (due_ms := _time_of(cut, run, cluster, is_over)) is None:
                 if is_over.wait(0.5):
                     return
@@ -143,14 +144,8 @@ class Machine:
             late_s = time.time() - due_ms / 1000
             print(f"{self._name} {how} in {run.job}, {late_s:.2f} s after it was due", flush=True)
 
-        thread = threading.Thread(target=watch)
-        with sockets:
-            thread.start()
-            try:
-                yield
-            finally:
-                is_over.set()
-                thread.join()
+        with sockets, in_background(watch):
+            yield
 
     def _keep_logs(self, run: Run, data: Path, logs: Path) -> None:
         for log in data.rglob("*.log"):

@@ -8,6 +8,7 @@ slowly that a save takes the same share of the cap as at full size.
 """
 
 import contextlib
+import functools
 import struct
 import subprocess
 import threading
@@ -15,6 +16,7 @@ import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from board.background import in_background
 from board.job import Settings
 from board.schedule import Layout, Run
 from board.standins import thief, trace
@@ -78,8 +80,7 @@ class StandIns:
     @contextlib.contextmanager
     def sickening(self, pids: Sequence[int]) -> Iterator[None]:
         """Plays the recording. `pids` has the process that `inside` began on each machine."""
-        began, is_over = time.monotonic(), threading.Event()
-        first = self._layout.controllers
+        began, first = time.monotonic(), self._layout.controllers
 
         def seconds() -> float:
             return (time.monotonic() - began) / self._time_scale
@@ -87,25 +88,15 @@ class StandIns:
         def stolen(worker: int) -> float:
             return self._health[worker].stolen(seconds())
 
-        def set_links() -> None:
+        def set_links(is_over: threading.Event) -> None:
             assert self._relay
             while not is_over.wait(0.1):
                 for index, health in enumerate(self._health, first):
                     print(index, 2 * health.link(seconds()), file=self._relay.stdin, flush=True)
 
-        stealing = pids[first:], stolen, self._run.seed, is_over
-        threads = [
-            threading.Thread(target=thief.steal, args=stealing),
-            threading.Thread(target=set_links),
-        ]
-        for thread in threads:
-            thread.start()
-        try:
+        steal = functools.partial(thief.steal, pids[first:], stolen, self._run.seed)
+        with in_background(steal), in_background(set_links):
             yield
-        finally:
-            is_over.set()
-            for thread in threads:
-                thread.join()
 
     def _built(self, name: str, *flags: str) -> str:
         target, source = self._folder / f"{name}.bin", Path(__file__).with_name(f"{name}.c")
