@@ -50,3 +50,8 @@ MEASURED
 - **The manifest names the seven stores that a pack could go to,** not the three that it went to. A new leader that must wait for a lost pack therefore names up to seven machines.
 - **A save beside the job still follows a clock,** and passes nothing on before its deadline. Packs whose reading is 30 s old are still read again at the end.
 - **Nothing names a slow disk** that saves go round.
+
+## The question for separate machines
+
+Stand-ins have no tunnels on their cores and no crowded hosts. On 32 separate machines with 2.4 GB each, does a paused save take 0.6 of 82057b98's time, and how near is it to the bare prototype?
+Does the main job's command print its table there, with the reference's digest? Fewer machines would seldom include a sick one.
