@@ -3,10 +3,13 @@
 import json
 import os
 import shutil
+from collections.abc import Iterator
 from pathlib import Path
 
+import pytest
 from leaks import logged, stored
-from support import HERE, Cluster, run
+from stored_clusters import unpacked
+from support import Cluster, run
 
 MODEL = """
 import os, pathlib, sys, stencil
@@ -22,6 +25,12 @@ with stencil.Job(workers=1) as job:
     if "fails" in sys.argv:
         float(job.launch(lambda: int(os.environ["DBPASS"]), reduce="max"))
 """
+
+
+@pytest.fixture
+def earlier(tmp_path: Path) -> Iterator[Path]:
+    with unpacked("2c8e4fa", tmp_path):
+        yield tmp_path
 
 
 def write_model(folder: Path) -> None:
@@ -43,8 +52,8 @@ def test_no_variable_argument_file_or_error_can_be_read_from_it(tmp_path: Path) 
     assert logged(cluster.folder, known=b"WEAK_TOKEN").count(b"dummy-in-a-file")
 
 
+@pytest.mark.usefixtures("earlier")
 def test_the_folder_of_an_earlier_release_is_encrypted_whole(tmp_path: Path) -> None:
-    shutil.unpack_archive(HERE / "clusters/2c8e4fa.tar.xz", tmp_path)
     log = tmp_path / "lab/c0/log"
     assert all((log / it).read_bytes().count(b"declared") for it in ("log.redb", "snapshot"))
     # An earlier try was cut short.
@@ -89,8 +98,8 @@ def test_a_log_under_another_key_is_not_taken_for_a_damaged_one(tmp_path: Path) 
     assert not [*cluster.folder.glob("c?/log.damaged-*")]
 
 
+@pytest.mark.usefixtures("earlier")
 def test_a_copy_that_fails_leaves_the_folder_to_the_earlier_release(tmp_path: Path) -> None:
-    shutil.unpack_archive(HERE / "clusters/2c8e4fa.tar.xz", tmp_path)
     (tmp_path / "lab/c0/log/log.redb.encrypted").mkdir()
     before = (marker := tmp_path / "lab/c0/log/format").read_text()
     assert "a second copy of the log" in run("up", "--cluster", tmp_path / "lab", code=2)[1]

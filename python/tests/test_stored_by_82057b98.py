@@ -65,3 +65,16 @@ def test_its_checkpoint_is_whole_even_with_one_copy(home: Path, lost: tuple[str,
         cluster.run("export", "sea", home / "later")
         check_export(home / "later", 35)
         resume(cluster, home, "later", "sea")
+
+
+def test_its_job_is_run_again_only_once_it_is_cancelled(home: Path) -> None:
+    line = "run", "model.py", "--name", "sea"
+    for _ in range(2):
+        with Cluster(home / "lab", machines=4, cores=1) as cluster:
+            assert "stencil export sea DIR" in cluster.run(*line, cwd=home, code=3)[1]
+    check_outputs(home, 40)
+    shutil.copy(home / "model.py", home / "lab")
+    with cluster:
+        cluster.run("cancel", "sea")
+        cluster.run(*line, cwd=home / "lab")
+    check_outputs(home / "lab", 60)

@@ -105,6 +105,11 @@ impl Controller {
         self.leader.iter_mut().for_each(Leader::take_over);
     }
 
+    /// Ends the jobs that an earlier release began. Call it as early, if the log may be of one.
+    pub fn log_format(&mut self) {
+        self.leader.iter_mut().for_each(Leader::log_format);
+    }
+
     /// Stops leading, if it did, and notes who does.
     pub fn on_following(&mut self, leader: Option<String>) {
         if let Some(deposed) = self.leader.take() {

@@ -125,6 +125,11 @@ pub enum Failure {
     UnlikeMachines { place: Place, difference: String },
     #[error("{0}")]
     Files(String),
+    #[error(
+        "Stencil was upgraded, and a job runs only under the release that began it. If it has a \
+         checkpoint, write that with `stencil export`, and give its driver `--resume-from`"
+    )]
+    Upgraded,
 }
 
 /// Why a kernel could not be loaded, or why its task failed.

@@ -179,6 +179,7 @@ impl Turns {
                 self.cut_off.on_following(None);
                 controller.on_leading(Term(term), Incarnation(rand::random()));
                 controller.take_over();
+                controller.log_format();
             }
             Update::Following { leader } => {
                 tracing::info!(?leader, "this controller follows");

@@ -52,6 +52,8 @@ pub enum Op {
     Leaving(BTreeSet<MachineName>),
     /// A leader's first command. The ids of the jobs that follow begin at random.
     TakeOver,
+    /// That of the leader's build. The jobs that began in an earlier one go no further.
+    Format(u32),
 }
 
 /// Why a machine gets no work, and until when. It also ends if a job cannot do without the machine.

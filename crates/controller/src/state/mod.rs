@@ -12,6 +12,7 @@ mod later_jobs;
 mod parts;
 mod requests;
 mod shelf;
+mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -57,6 +58,12 @@ pub struct State {
     /// False while the commands are from before format 4, since those must apply as they first did.
     #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
     keeps_every_failed_job: bool,
+    /// That of the latest leader's build, if it has said.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    format: u32,
+    /// The kept jobs up to this one began in an earlier format.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    last_earlier_job: Option<JobId>,
 }
 
 /// Why a machine gets no work.
@@ -85,8 +92,11 @@ impl State {
                 self.live.values_mut().chain(&mut self.shelf).for_each(|job| job.renew_series(cx));
                 self.redraw_job_ids(incarnation.jump(JOB_ID_JUMP_BITS));
             }
+            Op::Format(format) => self.upgrade_to(format, cx),
             Op::Recovered => self.recover(cx),
-            Op::Ask(key, digest, ask) => self.ask(key, digest, *ask, cx),
+            Op::Ask(key, digest, ask) => {
+                self.ask(key, digest, self.unless_for_earlier_job(*ask), cx)
+            }
             Op::Quarantine(machine, quarantine) => {
                 self.excluded.entry(machine).or_insert(Exclusion::Quarantined(quarantine));
             }
