@@ -13,7 +13,6 @@ from stencil import _native
 from stencil._capture.platform import compares_machines
 from stencil._capture.settings import is_secret
 from stencil._driver import venue
-from stencil._earlier import libraries as earlier
 from stencil._libraries import compiling, levels, linking
 from stencil._libraries.setup_calls import Identity
 from stencil._native import Setup
@@ -45,9 +44,6 @@ class NativeKernel:
         known = _origins.get(hash(self.code), [self.origin])
         return Identity(self.code, self.origin if self.origin in known else known[0])
 
-    def _shipped(self, job: _native.Job) -> bytes:
-        return earlier.as_logged(job, self.name, self.code)
-
     def _declare(
         self, job: _native.Job, launch: _native.Launch, setups: Sequence[Setup], is_setup: bool
     ) -> Callable[[], bool]:
@@ -60,7 +56,7 @@ class NativeKernel:
             )
         FirstDriver(job).require(facts)
         launch.native(self._context(job), setups, is_setup)
-        job.declare(launch, self.name, self._shipped(job))
+        job.declare(launch, self.name, self.code)
         seen = dict(os.environb) if self.reads_environment else None
         here = os.getcwd() if self.opens_files else None
         return lambda: (
@@ -155,5 +151,4 @@ def build(*sources: str | os.PathLike[str], flags: Sequence[str] = ()) -> Librar
         builds = levels.build(paths, flags, Path(folder))
         library = Library.__new__(Library)
         library._pack(builds, [flag[2:] for flag in flags if flag.startswith("-L")], paths)
-        earlier.note_build(library._code, paths, flags)
         return library

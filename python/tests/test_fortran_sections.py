@@ -1,14 +1,11 @@
 """The Fortran module reads and fills a section that `associate` has named, as it does any array."""
 
-from functools import partial
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 import stencil
-from stencil._earlier.libraries import _has_same_sources, _Recipe
-from stencil._libraries import compiling
 
 KERNEL = """integer(c_int) function k(task) bind(C)
   use stencil
@@ -62,19 +59,3 @@ def test_draws(tmp_path: Path) -> None:
     one = count(q < 1) + sum(a, a >= 1) + sum(pairs%left) + floor(one)
     call stencil_contribute(task, 1, one)"""
     assert launched(tmp_path, lines, stencil.random(1), reduce="sum") == 4 + (136 - 34) + 300
-
-
-def test_a_job_keeps_the_library_that_an_earlier_release_built(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    (tmp_path / "body.h").write_text("print *, max(a(1, 1), a(2, 2))\n")
-    (source := tmp_path / "k.F90").write_text(KERNEL.format('\n#include "body.h"'))
-    flags = ["-fconvert=big-endian"]
-    with monkeypatch.context() as earlier:
-        earlier.setattr(compiling, "build", partial(compiling.build, recipe=_Recipe()))
-        logged = stencil.build(source, flags=flags).k.code
-    assert b"1/_1/body.h" in logged and b"set_convert" not in logged, "as 9819ecfa built it"
-    code = stencil.build(source, flags=flags).k.code
-    assert code != logged and _has_same_sources(code, logged)
-    (tmp_path / "body.h").write_text("print *, min(a(1, 1), a(2, 2))\n")
-    assert not _has_same_sources(stencil.build(source, flags=flags).k.code, logged)

@@ -107,11 +107,7 @@ impl Cluster {
         [spec.checkpoint_every_ms, spec.work_lost_max_ms, spec.driver_grace_ms] =
             seconds.map(|seconds| Some((seconds? * 1e3).round() as u64));
         spec.placement = placement.parse().map_err(pyo3::exceptions::PyValueError::new_err)?;
-        let mut job = blocking(|| self.cluster.open(spec))?;
-        let is_set = |name| std::env::var_os(name).is_some_and(|it| !it.is_empty());
-        let is_same_script = is_set("STENCIL_SAME_SCRIPT") || is_set("STENCIL_SUBMISSION");
-        blocking(|| job.note_earlier_release(is_same_script))?;
-        Ok(Job::new(&name, job))
+        Ok(Job::new(&name, blocking(|| self.cluster.open(spec))?))
     }
 
     fn cancel(&self, name: &str) -> PyResult<()> {

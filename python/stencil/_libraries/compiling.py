@@ -64,42 +64,18 @@ _KEPT_S = 30 * 86400
 """How long an object file stays in the cache without being used."""
 
 
-class Recipe:
-    """The choices in which releases have differed, and which show in a library's bytes."""
-
-    fortran_module = INCLUDE_FOLDER / "stencil.F90"
-
-    def place(self, path: Path, link: Path, flags: Sequence[str]) -> tuple[Path, list[str]]:
-        """Puts the source `path` in `link`. Returns a folder for its other files, and its flags."""
-        link.symlink_to(path.parent)
-        (own_folder := link.with_name(f"{link.name}_")).mkdir()
-        source, flags = f"{link.name}/{path.name}", [*_anchored(flags)]
-        options = [f"-ffile-prefix-map={link.name}/=./", f"-ffile-prefix-map={source}={source}"]
-        options += [f"-I{INCLUDE_FOLDER}", *_linked(flags, own_folder)]
-        return own_folder, options + _last_resort(path, Path(link.name), flags)
-
-    def constructor(self, flags: Sequence[str]) -> str | None:
-        """The C source that passes `flags` on to Fortran's run-time library, if any must be."""
-        return fortran_options.constructor([*_compiler("FC"), *flags])
-
-
 def build(
-    sources: list[Path],
-    flags: Sequence[str],
-    folder: Path,
-    readings: Readings,
-    recipe: Recipe | None = None,
+    sources: list[Path], flags: Sequence[str], folder: Path, readings: Readings
 ) -> tuple[Path, list[Path]]:
     """Builds a library in the new `folder`. Returns its path, and those of its object files."""
     folder.mkdir()
-    languages, recipe = {_language(source) for source in sources}, recipe or Recipe()
+    languages = {_language(source) for source in sources}
     if "FC" in languages:
-        sources = [recipe.fortran_module, *sources]
+        sources = [INCLUDE_FOLDER / "stencil.F90", *sources]
     objects = [
-        _compile(it, folder / str(number), flags, readings, recipe)
-        for number, it in enumerate(sources)
+        _compile(it, folder / str(number), flags, readings) for number, it in enumerate(sources)
     ]
-    if "FC" in languages and (text := recipe.constructor(flags)):
+    if "FC" in languages and (text := fortran_options.constructor([*_compiler("FC"), *flags])):
         (folder / "options.c").write_text(text)
         _run("CC", ["-fPIC", "-c", "options.c"], folder)
         objects.append("options.o")
@@ -156,11 +132,10 @@ def _language(path: Path) -> str:
     return _LANGUAGES[path.suffix.lower()]
 
 
-def _compile(
-    path: Path, link: Path, flags: Sequence[str], readings: Readings, recipe: Recipe
-) -> str:
+def _compile(path: Path, link: Path, flags: Sequence[str], readings: Readings) -> str:
     """Makes the object file of `path`, and returns its name as the linker needs it."""
-    own_folder, placed = recipe.place(path, link, flags)
+    link.symlink_to(path.parent)
+    (own_folder := link.with_name(f"{link.name}_")).mkdir()
     readings.note(path)
     language, source, folder = _language(path), f"{link.name}/{path.name}", link.parent
     # Fortran would otherwise keep large local arrays in static memory, where writes cause audits.
@@ -168,7 +143,10 @@ def _compile(
     options += ["-frecursive", *_scalar_maths(source, folder)] if language == "FC" else []
     options += [_RENAMES_THREAD_NUMBERS] if "-fopenmp" in flags and language != "FC" else []
     options += [f"-frandom-seed={source}", f"-ffile-prefix-map={INCLUDE_FOLDER}=."]
-    options += placed
+    options += [f"-ffile-prefix-map={link.name}/=./", f"-ffile-prefix-map={source}={source}"]
+    flags = [*_anchored(flags)]
+    options += [f"-I{INCLUDE_FOLDER}", *_linked(flags, own_folder)]
+    options += _last_resort(path, Path(link.name), flags)
     plan = _run(language, [*options, "-###", "-S", source], folder).stderr
     is_exact = os.uname().machine == "x86_64" and _GCC.search(plan) and not _LOOSE.search(plan)
     options += _EXACT_HEADERS if is_exact and language != "FC" else []

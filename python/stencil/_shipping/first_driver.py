@@ -26,7 +26,6 @@ _FOLDER_AT_IMPORT = os.getcwd()
 _ARGUMENTS_AT_IMPORT = ascii((*map(os.path.basename, sys.argv[:1]), *sys.argv[1:])).encode()
 _OF_THE_PROCESS = re.compile(rb"STENCIL_.*|PYTEST_.*|LD_PRELOAD|.*_NUM_THREADS")
 _IN_A_PACKAGE = re.compile(rb"/[^:\x94]*/(?:site|dist)-packages/[^:\x94]+")
-_PICKLED_PLACE = re.compile(rb"\x94\(?C.(\w+)\x94C.(%s)\x94" % _IN_A_PACKAGE.pattern, re.DOTALL)
 _TOKEN = re.compile(rb"(?![a-z]{12})[A-Za-z0-9]{12}|://.*@|^/|^$")
 """The value of a credential: random characters, an address with a login, a path, or nothing."""
 _KEY_BYTES = 16
@@ -121,7 +120,7 @@ class FirstDriver:
 
     def _first_places(self) -> dict[bytes, bytes]:
         """`places` as the first driver had them. An upgrade moves those, and changes no result."""
-        self._note_places(places())
+        self._noted({_PLACE + os.fsdecode(name): os.fsdecode(it) for name, it in places().items()})
         noted = {it[len(_PLACE) :]: at for it, at in self._facts.items() if it.startswith(_PLACE)}
         # A package leaves an inherited value alone.
         inherited = self._differing - _changed()
@@ -131,14 +130,6 @@ class FirstDriver:
             if _inside(places().get(name, b"")) == _inside(os.fsencode(at))
             or (name in inherited and package_of(at) in sys.modules)
         }
-
-    def note_logged_places(self) -> None:
-        """A job of commit 9819ecfa has its `places` only in snapshots, which a rerun discards."""
-        for piece in self._job.pieces_with(Environment.__module__.encode()):
-            self._note_places(dict(_PICKLED_PLACE.findall(piece)))
-
-    def _note_places(self, found: dict[bytes, bytes]) -> None:
-        self._noted({_PLACE + os.fsdecode(name): os.fsdecode(it) for name, it in found.items()})
 
     def _conceal(self, name: bytes, value: bytes | None) -> bytes | None:
         """The form in which a value travels. That of a secret is a digest."""

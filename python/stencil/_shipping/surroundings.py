@@ -129,7 +129,6 @@ class Surroundings:
         software.forget()
         self._first = FirstDriver(job)
         self._first.note_if_submitted()
-        self._first.note_logged_places()
         self._digests: dict[str, str] = {}
         """The first of each huge file, which the script itself may go on to change."""
         self._identities: dict[object, tuple[bytes, list[Package]]] = {}

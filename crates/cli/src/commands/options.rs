@@ -46,8 +46,8 @@ pub(crate) struct JobNumberArg {
     /// Which of the script's jobs takes the name, and so any export, counting from 1 [default: 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub job_number: Option<u32>,
-    /// Confirm that the script is unchanged, to continue a job of commit 2c8e4fa. With --job-number,
-    /// confirm that an export of commit c052d20 or earlier has its mask, coordinates and outputs
+    /// With --job-number, confirm that an export of commit c052d20 or earlier has the script's mask,
+    /// coordinates and outputs
     #[arg(long)]
     pub same_script: bool,
     /// Load all of an export's state although you did not make it. That may run any code

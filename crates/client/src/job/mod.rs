@@ -12,7 +12,6 @@ mod cuts;
 mod data;
 mod declare;
 mod domains;
-mod earlier_release;
 mod files;
 mod fingerprint;
 mod import;

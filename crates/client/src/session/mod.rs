@@ -488,13 +488,6 @@ impl Session {
         self.replay.iter_mut().for_each(|replay| replay.note_difference(text));
     }
 
-    /// Notes that the fingerprints before this byte of the record are an earlier release's.
-    pub(crate) fn note_earlier_release(&mut self, end: u64, is_same_script: bool) {
-        self.replay
-            .iter_mut()
-            .for_each(|it| (it.earlier_end, it.is_same_script) = (end, is_same_script));
-    }
-
     /// A count of the pages and answers that only this driver has.
     pub fn unstored_answers(&self) -> usize {
         self.withheld.count()

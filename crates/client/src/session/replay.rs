@@ -48,10 +48,6 @@ pub(super) struct Replay {
     /// Where the part that came with an export ends, until the driver has got there.
     imported: Option<u64>,
     end: u64,
-    /// Up to here, the fingerprints are those of an earlier release.
-    pub earlier_end: u64,
-    /// Whether the script is known to be the one that made those.
-    pub is_same_script: bool,
     /// The record may have a gap from here on, until the driver has skipped over it.
     readable: u64,
     /// The offset of the buffer's first byte.
@@ -102,8 +98,6 @@ impl Replay {
         (past.end.record > 0).then(|| Self {
             imported: record.map(|record| record.bytes),
             end: past.end.record,
-            earlier_end: 0,
-            is_same_script: false,
             readable: past.first_point.map_or(past.end.record, |first| first.record),
             offset: 0,
             buffer: BytesMut::new(),
@@ -271,12 +265,7 @@ impl Replay {
             return Ok(());
         }
         let entry = self.take(kind)?;
-        let is_earlier =
-            self.offset <= self.earlier_end && matches!(statement, Statement::Block(_));
         let (made, is_same, is_same_code) = match statement {
-            Statement::Block(it) if is_earlier && self.is_same_script => {
-                (it.body.registers, true, true)
-            }
             Statement::Block(block) => {
                 let (ours, theirs) = (block.fingerprint, entry.fingerprint());
                 let is_same_code = ours.code == theirs.code || theirs.code == CUT_TO_DISCARD;
@@ -288,12 +277,6 @@ impl Replay {
             && (is_same || is_lenient || !self.edits.is_awaited)
         {
             return Err(self.diverged("its launches make another number of values"));
-        } else if !is_same && !is_lenient && is_earlier {
-            return Err(self.diverged(
-                "commit 2c8e4fa recorded these launches in a form that cannot be compared. If the \
-                 script, its arguments and its inputs are unchanged, say so with `stencil run \
-                 --same-script`",
-            ));
         } else if !is_same && !is_lenient {
             let how = match statement {
                 Statement::Block(_) => format!(
