@@ -3,9 +3,15 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use syn::{FnArg, GenericArgument, Item, Pat, PathArguments, ReturnType, Type, Visibility};
+use syn::parse::ParseStream;
+use syn::{
+    Attribute, Field, FieldsNamed, FnArg, GenericArgument, Ident, Item, Pat, PathArguments,
+    ReturnType, Type, Visibility,
+};
 
 use crate::Result;
+
+type Tuples = BTreeMap<String, FieldsNamed>;
 
 pub struct Call {
     /// The Rust function, such as `messages::get_count`.
@@ -40,7 +46,7 @@ impl Call {
 
 /// Returns a call for each public function in the folder's files, sorted by name.
 pub fn read(folder: &Path) -> Result<Vec<Call>> {
-    let (mut calls, tuples) = (Vec::new(), read_tuples(&folder.join("mod.rs"))?);
+    let (mut calls, tuples) = (Vec::new(), read_tuples(&folder.join("prelude.rs"))?);
     for entry in std::fs::read_dir(folder)? {
         let path = entry?.path();
         let name = path.file_name().and_then(|it| it.to_str());
@@ -67,32 +73,33 @@ pub fn read(folder: &Path) -> Result<Vec<Call>> {
 }
 
 /// The members of each tuple type that a file names.
-fn read_tuples(file: &Path) -> Result<BTreeMap<String, Vec<Type>>> {
-    let mut tuples = BTreeMap::new();
-    for item in syn::parse_file(&std::fs::read_to_string(file)?)?.items {
-        if let Item::Type(alias) = item
-            && let Type::Tuple(tuple) = *alias.ty
-        {
-            tuples.insert(alias.ident.to_string(), Vec::from_iter(tuple.elems));
+fn read_tuples(file: &Path) -> Result<Tuples> {
+    let parse = |input: ParseStream| {
+        let mut tuples = Tuples::new();
+        while !input.is_empty() {
+            input.call(Attribute::parse_outer)?;
+            tuples.insert(input.parse::<Ident>()?.to_string(), input.parse()?);
         }
-    }
-    Ok(tuples)
+        Ok(tuples)
+    };
+    let items = syn::parse_file(&std::fs::read_to_string(file)?)?.items;
+    let Some(Item::Macro(declared)) = items.last() else { panic!("the tuples must come last") };
+    Ok(declared.mac.parse_body_with(parse)?)
 }
 
-fn parameters(argument: &FnArg, tuples: &BTreeMap<String, Vec<Type>>) -> Vec<Parameter> {
+fn parameters(argument: &FnArg, tuples: &Tuples) -> Vec<Parameter> {
     let FnArg::Typed(argument) = argument else { panic!("a call cannot be a method") };
-    match &*argument.pat {
-        Pat::Tuple(names) => {
-            names.elems.iter().zip(&tuples[&split(&argument.ty).1]).map(parameter).collect()
-        }
-        name => vec![parameter((name, &argument.ty))],
+    let member = |it: &Field| parameter(it.ident.as_ref().expect("it is named"), &it.ty);
+    match (tuples.get(&split(&argument.ty).1), &*argument.pat) {
+        (Some(tuple), _) => tuple.named.iter().map(member).collect(),
+        (None, Pat::Ident(name)) => vec![parameter(&name.ident, &argument.ty)],
+        _ => panic!("a call's parameter needs a name"),
     }
 }
 
-fn parameter((name, whole): (&Pat, &Type)) -> Parameter {
-    let Pat::Ident(pattern) = name else { panic!("a call's parameter needs a name") };
+fn parameter(name: &Ident, whole: &Type) -> Parameter {
     let (wrapper, base) = split(whole);
-    Parameter { name: pattern.ident.to_string().trim_start_matches('_').into(), wrapper, base }
+    Parameter { name: name.to_string().trim_start_matches('_').into(), wrapper, base }
 }
 
 fn split(whole: &Type) -> (Option<String>, String) {

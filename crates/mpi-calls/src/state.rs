@@ -76,7 +76,10 @@ impl Mpi {
         }
     }
 
-    pub(crate) fn buffer(&self, data: Choice, count: i32, datatype: Datatype) -> Result<Buffer> {
+    pub(crate) fn buffer(
+        &self,
+        (data, count, datatype): (Choice, i32, Datatype),
+    ) -> Result<Buffer> {
         Buffer::new(data, natural(count)?, self.datatypes.get(datatype)?.clone())
     }
 

@@ -10,35 +10,35 @@ use crate::trees::{Exchange, check_size};
 #[derive(Clone, Copy)]
 enum Parts {
     /// Every peer has the same part.
-    Shared(Choice, i32, Datatype),
+    Shared(Sent),
     /// Parts of one count follow each other.
-    Even(Choice, i32, Datatype),
+    Even(Sent),
     /// Each has a count, and a displacement in items.
-    Varied(Choice, Array<i32>, Array<i32>, Datatype),
+    Varied(SendParts),
     /// Each has a count, a displacement in bytes, and a datatype.
-    Typed(Choice, Array<i32>, Array<i32>, Array<Datatype>),
+    Typed(SendTyped),
 }
 
 impl Parts {
     fn is_in_place(self) -> bool {
-        let (Self::Shared(data, ..)
-        | Self::Even(data, ..)
-        | Self::Varied(data, ..)
-        | Self::Typed(data, ..)) = self;
+        let (Self::Shared((data, ..))
+        | Self::Even((data, ..))
+        | Self::Varied((data, ..))
+        | Self::Typed((data, ..))) = self;
         data.is_in_place()
     }
 
     fn get(self, mpi: &Mpi, index: usize) -> Result<Buffer> {
         Ok(match self {
-            Self::Shared(data, count, datatype) => mpi.buffer(data, count, datatype)?,
-            Self::Even(data, count, datatype) => {
-                mpi.buffer(data, count, datatype)?.shifted_by_items(index as isize * count as isize)
+            Self::Shared(items) => mpi.buffer(items)?,
+            Self::Even(items @ (_, count, _)) => {
+                mpi.buffer(items)?.shifted_by_items(index as isize * count as isize)
             }
-            Self::Varied(data, counts, starts, datatype) => mpi
-                .buffer(data, counts.get(index), datatype)?
+            Self::Varied((data, counts, starts, datatype)) => mpi
+                .buffer((data, counts.get(index), datatype))?
                 .shifted_by_items(starts.get(index) as isize),
-            Self::Typed(data, counts, starts, datatypes) => mpi
-                .buffer(data, counts.get(index), datatypes.get(index))?
+            Self::Typed((data, counts, starts, datatypes)) => mpi
+                .buffer((data, counts.get(index), datatypes.get(index)))?
                 .shifted_by_bytes(starts.get(index) as isize),
         })
     }
@@ -65,13 +65,13 @@ fn begin(
     mpi.collective(comm)?.exchange(sends, receives)
 }
 
-fn to_root(mpi: &mut Mpi, sent: Parts, received: Parts, root: i32, comm: Comm) -> Result {
+fn to_root(mpi: &mut Mpi, sent: Parts, received: Parts, (root, comm): Root) -> Result {
     let root = mpi.comms.get(comm)?.check_rank(root)?;
     let is_route = |from, to| to == root && !(from == root && sent.is_in_place());
     begin(mpi, comm, sent, received, is_route)?.wait(&mut mpi.matcher)
 }
 
-fn from_root(mpi: &mut Mpi, sent: Parts, received: Parts, root: i32, comm: Comm) -> Result {
+fn from_root(mpi: &mut Mpi, sent: Parts, received: Parts, (root, comm): Root) -> Result {
     let root = mpi.comms.get(comm)?.check_rank(root)?;
     let is_route = |from, to| from == root && !(to == root && received.is_in_place());
     begin(mpi, comm, sent, received, is_route)?.wait(&mut mpi.matcher)
@@ -97,27 +97,29 @@ fn gather_to_all(mpi: &mut Mpi, sent: Parts, received: Parts, comm: Comm) -> Res
     Ok(())
 }
 
-fn begin_with_neighbours(
+fn with_neighbours(
     mpi: &mut Mpi,
-    sent: Parts,
-    received: Parts,
+    sent: SendParts,
+    into: RecvParts,
     comm: Comm,
 ) -> Result<Exchange> {
     let own = mpi.comms.get(comm)?;
-    let parts = |parts: Parts, peers: &[i32], swap: usize| -> Result<Vec<_>> {
+    let parts = |parts: SendParts, peers: &[i32], swap: usize| -> Result<Vec<_>> {
         let indexes = (0..peers.len()).map(|it| it ^ swap).filter(|&it| peers[it] != PROC_NULL);
-        indexes.map(|it| Ok((own.check_rank(peers[it])?, parts.get(mpi, it)?))).collect()
+        indexes
+            .map(|it| Ok((own.check_rank(peers[it])?, Parts::Varied(parts).get(mpi, it)?)))
+            .collect()
     };
     let (sends, receives) = match &own.topology {
         Topology::None => return Err("the communicator has no topology".into()),
         Topology::Graph { sources, destinations } => {
-            (parts(sent, destinations, 0)?, parts(received, sources, 0)?)
+            (parts(sent, destinations, 0)?, parts(into, sources, 0)?)
         }
         Topology::Cartesian(grid) => {
             let pair = |axis| [-1, 1].map(|distance| grid.neighbour(own.rank, axis, distance));
             let peers = Vec::from_iter((0..grid.0.len()).flat_map(pair));
             // What is sent down arrives from above, even if one rank is both neighbours.
-            (parts(sent, &peers, 0)?, parts(received, &peers, 1)?)
+            (parts(sent, &peers, 0)?, parts(into, &peers, 1)?)
         }
     };
     mpi.collective(comm)?.exchange(sends, receives)
@@ -127,140 +129,63 @@ pub fn barrier(mpi: &mut Mpi, comm: Comm) -> Result {
     check_size(mpi.collective(comm)?.concatenate(Vec::new())?.len(), 0)
 }
 
-pub fn bcast(mpi: &mut Mpi, (buffer, count, datatype): Received, root: i32, comm: Comm) -> Result {
-    let (buffer, root) =
-        (mpi.buffer(buffer, count, datatype)?, mpi.comms.get(comm)?.check_rank(root)?);
+pub fn bcast(mpi: &mut Mpi, data: Broadcast, (root, comm): Root) -> Result {
+    let (buffer, root) = (mpi.buffer(data)?, mpi.comms.get(comm)?.check_rank(root)?);
     mpi.collective(comm)?.broadcast(&buffer, root)
 }
 
-pub fn ibcast(
-    mpi: &mut Mpi,
-    (buffer, count, datatype): Received,
-    (root, comm): Root,
-    request: Out<Request>,
-) -> Result {
-    let (data, root) =
-        (Parts::Shared(buffer, count, datatype), mpi.comms.get(comm)?.check_rank(root)?);
+pub fn ibcast(mpi: &mut Mpi, data: Broadcast, (root, comm): Root, request: Out<Request>) -> Result {
+    let (data, root) = (Parts::Shared(data), mpi.comms.get(comm)?.check_rank(root)?);
     let exchange = begin(mpi, comm, data, data, |from, to| from == root && to != root)?;
     Pending::Collective(exchange).defer(mpi, request)
 }
 
-pub fn gather(
-    mpi: &mut Mpi,
-    (sendbuf, sendcount, sendtype): Sent,
-    (recvbuf, recvcount, recvtype): Received,
-    (root, comm): Root,
-) -> Result {
-    let sent = Parts::Shared(sendbuf, sendcount, sendtype);
-    to_root(mpi, sent, Parts::Even(recvbuf, recvcount, recvtype), root, comm)
+pub fn gather(mpi: &mut Mpi, sent: SendBuf, received: RecvBuf, root: Root) -> Result {
+    to_root(mpi, Parts::Shared(sent), Parts::Even(received), root)
 }
 
-pub fn gatherv(
-    mpi: &mut Mpi,
-    (sendbuf, sendcount, sendtype): Sent,
-    (recvbuf, recvcounts, displs, recvtype): ReceivedParts,
-    (root, comm): Root,
-) -> Result {
-    let sent = Parts::Shared(sendbuf, sendcount, sendtype);
-    to_root(mpi, sent, Parts::Varied(recvbuf, recvcounts, displs, recvtype), root, comm)
+pub fn gatherv(mpi: &mut Mpi, sent: SendBuf, received: Gathered, root: Root) -> Result {
+    to_root(mpi, Parts::Shared(sent), Parts::Varied(received), root)
 }
 
-pub fn scatter(
-    mpi: &mut Mpi,
-    (sendbuf, sendcount, sendtype): Sent,
-    (recvbuf, recvcount, recvtype): Received,
-    (root, comm): Root,
-) -> Result {
-    let sent = Parts::Even(sendbuf, sendcount, sendtype);
-    from_root(mpi, sent, Parts::Shared(recvbuf, recvcount, recvtype), root, comm)
+pub fn scatter(mpi: &mut Mpi, sent: SendBuf, received: RecvBuf, root: Root) -> Result {
+    from_root(mpi, Parts::Even(sent), Parts::Shared(received), root)
 }
 
-pub fn scatterv(
-    mpi: &mut Mpi,
-    (sendbuf, sendcounts, displs, sendtype): SentParts,
-    (recvbuf, recvcount, recvtype): Received,
-    (root, comm): Root,
-) -> Result {
-    let sent = Parts::Varied(sendbuf, sendcounts, displs, sendtype);
-    from_root(mpi, sent, Parts::Shared(recvbuf, recvcount, recvtype), root, comm)
+pub fn scatterv(mpi: &mut Mpi, sent: Scattered, received: RecvBuf, root: Root) -> Result {
+    from_root(mpi, Parts::Varied(sent), Parts::Shared(received), root)
 }
 
-pub fn allgather(
-    mpi: &mut Mpi,
-    (sendbuf, sendcount, sendtype): Sent,
-    (recvbuf, recvcount, recvtype): Received,
-    comm: Comm,
-) -> Result {
-    let sent = Parts::Shared(sendbuf, sendcount, sendtype);
-    gather_to_all(mpi, sent, Parts::Even(recvbuf, recvcount, recvtype), comm)
+pub fn allgather(mpi: &mut Mpi, sent: SendBuf, received: RecvBuf, comm: Comm) -> Result {
+    gather_to_all(mpi, Parts::Shared(sent), Parts::Even(received), comm)
 }
 
-pub fn allgatherv(
-    mpi: &mut Mpi,
-    (sendbuf, sendcount, sendtype): Sent,
-    (recvbuf, recvcounts, displs, recvtype): ReceivedParts,
-    comm: Comm,
-) -> Result {
-    let sent = Parts::Shared(sendbuf, sendcount, sendtype);
-    gather_to_all(mpi, sent, Parts::Varied(recvbuf, recvcounts, displs, recvtype), comm)
+pub fn allgatherv(mpi: &mut Mpi, sent: SendBuf, received: Gathered, comm: Comm) -> Result {
+    gather_to_all(mpi, Parts::Shared(sent), Parts::Varied(received), comm)
 }
 
-pub fn alltoall(
-    mpi: &mut Mpi,
-    (sendbuf, sendcount, sendtype): Sent,
-    (recvbuf, recvcount, recvtype): Received,
-    comm: Comm,
-) -> Result {
-    let sent = Parts::Even(sendbuf, sendcount, sendtype);
-    all_to_all(mpi, sent, Parts::Even(recvbuf, recvcount, recvtype), comm)
+pub fn alltoall(mpi: &mut Mpi, sent: SendBuf, received: RecvBuf, comm: Comm) -> Result {
+    all_to_all(mpi, Parts::Even(sent), Parts::Even(received), comm)
 }
 
-pub fn alltoallv(
-    mpi: &mut Mpi,
-    (sendbuf, sendcounts, sdispls, sendtype): SentParts,
-    (recvbuf, recvcounts, rdispls, recvtype): ReceivedParts,
-    comm: Comm,
-) -> Result {
-    let sent = Parts::Varied(sendbuf, sendcounts, sdispls, sendtype);
-    let received = Parts::Varied(recvbuf, recvcounts, rdispls, recvtype);
-    all_to_all(mpi, sent, received, comm)
+pub fn alltoallv(mpi: &mut Mpi, sent: SendParts, received: RecvParts, comm: Comm) -> Result {
+    all_to_all(mpi, Parts::Varied(sent), Parts::Varied(received), comm)
 }
 
-pub fn alltoallw(
-    mpi: &mut Mpi,
-    sendbuf: Choice,
-    sendcounts: Array<i32>,
-    sdispls: Array<i32>,
-    sendtypes: Array<Datatype>,
-    recvbuf: OutChoice,
-    recvcounts: Array<i32>,
-    rdispls: Array<i32>,
-    recvtypes: Array<Datatype>,
-    comm: Comm,
-) -> Result {
-    let sent = Parts::Typed(sendbuf, sendcounts, sdispls, sendtypes);
-    all_to_all(mpi, sent, Parts::Typed(recvbuf, recvcounts, rdispls, recvtypes), comm)
+pub fn alltoallw(mpi: &mut Mpi, sent: SendTyped, received: RecvTyped, comm: Comm) -> Result {
+    all_to_all(mpi, Parts::Typed(sent), Parts::Typed(received), comm)
 }
 
-pub fn neighbor_alltoallv(
-    mpi: &mut Mpi,
-    (sendbuf, sendcounts, sdispls, sendtype): SentParts,
-    (recvbuf, recvcounts, rdispls, recvtype): ReceivedParts,
-    comm: Comm,
-) -> Result {
-    let sent = Parts::Varied(sendbuf, sendcounts, sdispls, sendtype);
-    let received = Parts::Varied(recvbuf, recvcounts, rdispls, recvtype);
-    begin_with_neighbours(mpi, sent, received, comm)?.wait(&mut mpi.matcher)
+pub fn neighbor_alltoallv(mpi: &mut Mpi, sent: SendParts, into: RecvParts, comm: Comm) -> Result {
+    with_neighbours(mpi, sent, into, comm)?.wait(&mut mpi.matcher)
 }
 
 pub fn ineighbor_alltoallv(
     mpi: &mut Mpi,
-    (sendbuf, sendcounts, sdispls, sendtype): SentParts,
-    (recvbuf, recvcounts, rdispls, recvtype): ReceivedParts,
+    sent: SendParts,
+    into: RecvParts,
     comm: Comm,
     request: Out<Request>,
 ) -> Result {
-    let sent = Parts::Varied(sendbuf, sendcounts, sdispls, sendtype);
-    let received = Parts::Varied(recvbuf, recvcounts, rdispls, recvtype);
-    Pending::Collective(begin_with_neighbours(mpi, sent, received, comm)?).defer(mpi, request)
+    Pending::Collective(with_neighbours(mpi, sent, into, comm)?).defer(mpi, request)
 }

@@ -47,8 +47,9 @@ fn rank_among(members: &[u32], world_rank: u32) -> i32 {
     members.iter().position(|&it| it == world_rank).map_or(UNDEFINED, |it| it as i32)
 }
 
-fn select(members: &[u32], ranks: &[i32]) -> Result<Members> {
-    let distinct = std::collections::BTreeSet::from_iter(ranks);
+fn select(members: &[u32], (n, ranks): RankList) -> Result<Members> {
+    let ranks = ranks.read(n)?;
+    let distinct = std::collections::BTreeSet::from_iter(&ranks);
     ensure!(distinct.len() == ranks.len(), "a rank is listed twice");
     ranks.iter().map(|&it| member(members, it)).collect()
 }
@@ -125,23 +126,13 @@ pub fn comm_group(mpi: &mut Mpi, comm: Comm, group: Out<Group>) -> Result {
     add_group(mpi, mpi.comms.get(comm)?.members.clone(), group)
 }
 
-pub fn group_incl(
-    mpi: &mut Mpi,
-    group: Group,
-    (n, ranks): RankList,
-    newgroup: Out<Group>,
-) -> Result {
-    add_group(mpi, select(mpi.groups.get(group)?, &ranks.read(n)?)?, newgroup)
+pub fn group_incl(mpi: &mut Mpi, group: Group, ranks: RankList, newgroup: Out<Group>) -> Result {
+    add_group(mpi, select(mpi.groups.get(group)?, ranks)?, newgroup)
 }
 
-pub fn group_excl(
-    mpi: &mut Mpi,
-    group: Group,
-    (n, ranks): RankList,
-    newgroup: Out<Group>,
-) -> Result {
+pub fn group_excl(mpi: &mut Mpi, group: Group, ranks: RankList, newgroup: Out<Group>) -> Result {
     let all = mpi.groups.get(group)?;
-    let excluded = select(all, &ranks.read(n)?)?;
+    let excluded = select(all, ranks)?;
     add_group(mpi, all.iter().copied().filter(|it| !excluded.contains(it)).collect(), newgroup)
 }
 

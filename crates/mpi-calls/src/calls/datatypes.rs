@@ -21,73 +21,45 @@ fn add_blocks(
     add(mpi, Layout::of_blocks(blocks.collect::<Result<Vec<_>>>()?), newtype)
 }
 
-pub fn type_contiguous(
-    mpi: &mut Mpi,
-    count: i32,
-    oldtype: Datatype,
-    newtype: Out<Datatype>,
-) -> Result {
+pub fn type_contiguous(mpi: &mut Mpi, count: i32, (oldtype, newtype): Derived) -> Result {
     add_blocks(mpi, 1, newtype, |_| (0, count, oldtype))
 }
 
-pub fn type_vector(
-    mpi: &mut Mpi,
-    count: i32,
-    blocklength: i32,
-    stride: i32,
-    oldtype: Datatype,
-    newtype: Out<Datatype>,
-) -> Result {
-    let stride = stride as Aint * mpi.datatypes.get(oldtype)?.extent;
-    type_create_hvector(mpi, count, blocklength, stride, oldtype, newtype)
+pub fn type_vector(mpi: &mut Mpi, blocks: Blocks, stride: i32, types: Derived) -> Result {
+    let stride = stride as Aint * mpi.datatypes.get(types.0)?.extent;
+    type_create_hvector(mpi, blocks, stride, types)
 }
 
-pub fn type_create_hvector(
-    mpi: &mut Mpi,
-    count: i32,
-    blocklength: i32,
-    stride: Aint,
-    oldtype: Datatype,
-    newtype: Out<Datatype>,
-) -> Result {
+pub fn type_create_hvector(mpi: &mut Mpi, blocks: Blocks, stride: Aint, types: Derived) -> Result {
+    let ((count, blocklength), (oldtype, newtype)) = (blocks, types);
     add_blocks(mpi, count, newtype, |it| (it as Aint * stride, blocklength, oldtype))
 }
 
-pub fn type_hvector(
-    mpi: &mut Mpi,
-    count: i32,
-    blocklength: i32,
-    stride: OldAint,
-    oldtype: Datatype,
-    newtype: Out<Datatype>,
-) -> Result {
-    type_create_hvector(mpi, count, blocklength, stride.0, oldtype, newtype)
+pub fn type_hvector(mpi: &mut Mpi, blocks: Blocks, stride: OldAint, types: Derived) -> Result {
+    type_create_hvector(mpi, blocks, stride.0, types)
 }
 
 pub fn type_indexed(
     mpi: &mut Mpi,
-    count: i32,
-    array_of_blocklengths: Array<i32>,
+    (count, lengths): Lengths,
     array_of_displacements: Array<i32>,
-    oldtype: Datatype,
-    newtype: Out<Datatype>,
+    (oldtype, newtype): Derived,
 ) -> Result {
     let extent = mpi.datatypes.get(oldtype)?.extent;
     add_blocks(mpi, count, newtype, |it| {
-        (array_of_displacements.get(it) as Aint * extent, array_of_blocklengths.get(it), oldtype)
+        (array_of_displacements.get(it) as Aint * extent, lengths.get(it), oldtype)
     })
 }
 
 pub fn type_create_struct(
     mpi: &mut Mpi,
-    count: i32,
-    array_of_blocklengths: Array<i32>,
+    (count, lengths): Lengths,
     array_of_displacements: Array<Aint>,
     array_of_types: Array<Datatype>,
     newtype: Out<Datatype>,
 ) -> Result {
     add_blocks(mpi, count, newtype, |it| {
-        (array_of_displacements.get(it), array_of_blocklengths.get(it), array_of_types.get(it))
+        (array_of_displacements.get(it), lengths.get(it), array_of_types.get(it))
     })
 }
 
@@ -98,8 +70,7 @@ pub fn type_create_subarray(
     array_of_subsizes: Array<i32>,
     array_of_starts: Array<i32>,
     order: i32,
-    oldtype: Datatype,
-    newtype: Out<Datatype>,
+    (oldtype, newtype): Derived,
 ) -> Result {
     let mut axes = Vec::from_iter(0..natural(ndims)?);
     match order {

@@ -74,25 +74,15 @@ pub fn file_set_view(
     Ok(())
 }
 
-pub fn file_write_all(
-    mpi: &mut Mpi,
-    fh: File,
-    (buf, count, datatype): Sent,
-    status: Out<Status>,
-) -> Result {
-    let buffer = mpi.buffer(buf, count, datatype)?;
+pub fn file_write_all(mpi: &mut Mpi, fh: File, items: Sent, status: Out<Status>) -> Result {
+    let buffer = mpi.buffer(items)?;
     let data = buffer.pack();
     mpi.files.get_mut(fh)?.1.write(&data)?;
     complete(mpi, fh, data.len(), status)
 }
 
-pub fn file_read_all(
-    mpi: &mut Mpi,
-    fh: File,
-    (buf, count, datatype): Received,
-    status: Out<Status>,
-) -> Result {
-    let buffer = mpi.buffer(buf, count, datatype)?;
+pub fn file_read_all(mpi: &mut Mpi, fh: File, items: Received, status: Out<Status>) -> Result {
+    let buffer = mpi.buffer(items)?;
     let mut data = vec![0; buffer.size()];
     let size = mpi.files.get_mut(fh)?.1.read(&mut data)?;
     data.truncate(size);

@@ -6,30 +6,21 @@ use crate::pending::Pending;
 
 const FROM_NOBODY: Status = Status::new(PROC_NULL, ANY_TAG, 0);
 
-pub fn send(mpi: &mut Mpi, (buf, count, datatype): Sent, (dest, tag, comm): PeerAndTag) -> Result {
-    let (buffer, comm) = (mpi.buffer(buf, count, datatype)?, mpi.comms.get(comm)?);
+pub fn send(mpi: &mut Mpi, data: Sent, (dest, tag, comm): Dest) -> Result {
+    let (buffer, comm) = (mpi.buffer(data)?, mpi.comms.get(comm)?);
     if dest != PROC_NULL {
         mpi.matcher.send(comm.members[comm.check_rank(dest)?], comm.envelope(tag)?, &buffer.pack());
     }
     Ok(())
 }
 
-pub fn isend(
-    mpi: &mut Mpi,
-    (buf, count, datatype): Sent,
-    (dest, tag, comm): PeerAndTag,
-    request: Out<Request>,
-) -> Result {
-    send(mpi, (buf, count, datatype), (dest, tag, comm))?;
+pub fn isend(mpi: &mut Mpi, data: Sent, dest: Dest, request: Out<Request>) -> Result {
+    send(mpi, data, dest)?;
     Pending::Done(Status::EMPTY).defer(mpi, request)
 }
 
-fn send_synchronously(
-    mpi: &mut Mpi,
-    (buf, count, datatype): Sent,
-    (dest, tag, comm): PeerAndTag,
-) -> Result<Pending> {
-    let (buffer, comm) = (mpi.buffer(buf, count, datatype)?, mpi.comms.get(comm)?);
+fn send_synchronously(mpi: &mut Mpi, data: Sent, (dest, tag, comm): Dest) -> Result<Pending> {
+    let (buffer, comm) = (mpi.buffer(data)?, mpi.comms.get(comm)?);
     if dest == PROC_NULL {
         return Ok(Pending::Done(Status::EMPTY));
     }
@@ -37,82 +28,57 @@ fn send_synchronously(
     mpi.matcher.send_synchronously(stream, envelope, &buffer.pack()).map(Pending::Receive)
 }
 
-pub fn ssend(mpi: &mut Mpi, (buf, count, datatype): Sent, (dest, tag, comm): PeerAndTag) -> Result {
-    send_synchronously(mpi, (buf, count, datatype), (dest, tag, comm))?
-        .wait(&mut mpi.matcher)
-        .map(drop)
+pub fn ssend(mpi: &mut Mpi, data: Sent, dest: Dest) -> Result {
+    send_synchronously(mpi, data, dest)?.wait(&mut mpi.matcher).map(drop)
 }
 
-pub fn issend(
-    mpi: &mut Mpi,
-    (buf, count, datatype): Sent,
-    (dest, tag, comm): PeerAndTag,
-    request: Out<Request>,
-) -> Result {
-    send_synchronously(mpi, (buf, count, datatype), (dest, tag, comm))?.defer(mpi, request)
+pub fn issend(mpi: &mut Mpi, data: Sent, dest: Dest, request: Out<Request>) -> Result {
+    send_synchronously(mpi, data, dest)?.defer(mpi, request)
 }
 
-fn post(
-    mpi: &mut Mpi,
-    (buf, count, datatype): Sent,
-    (source, tag, comm): PeerAndTag,
-) -> Result<Pending> {
-    let buffer = mpi.buffer(buf, count, datatype)?;
+fn post(mpi: &mut Mpi, data: Sent, (source, tag, comm): Source) -> Result<Pending> {
+    let buffer = mpi.buffer(data)?;
     Ok(match mpi.comms.get(comm)?.pattern(source, tag)? {
         Some(pattern) => Pending::Receive(mpi.matcher.post(pattern, Some(buffer))?),
         None => Pending::Done(FROM_NOBODY),
     })
 }
 
-pub fn recv(
-    mpi: &mut Mpi,
-    (buf, count, datatype): Received,
-    (source, tag, comm): PeerAndTag,
-    status: Out<Status>,
-) -> Result {
-    status.set(post(mpi, (buf, count, datatype), (source, tag, comm))?.wait(&mut mpi.matcher)?);
+pub fn recv(mpi: &mut Mpi, data: Received, source: Source, status: Out<Status>) -> Result {
+    status.set(post(mpi, data, source)?.wait(&mut mpi.matcher)?);
     Ok(())
 }
 
-pub fn irecv(
-    mpi: &mut Mpi,
-    (buf, count, datatype): Received,
-    (source, tag, comm): PeerAndTag,
-    request: Out<Request>,
-) -> Result {
-    post(mpi, (buf, count, datatype), (source, tag, comm))?.defer(mpi, request)
+pub fn irecv(mpi: &mut Mpi, data: Received, source: Source, request: Out<Request>) -> Result {
+    post(mpi, data, source)?.defer(mpi, request)
 }
 
 pub fn sendrecv(
     mpi: &mut Mpi,
-    (sendbuf, sendcount, sendtype): Sent,
+    sent: SendBuf,
     dest: i32,
     sendtag: i32,
-    (recvbuf, recvcount, recvtype): Received,
+    received: RecvBuf,
     source: i32,
     recvtag: i32,
     comm: Comm,
     status: Out<Status>,
 ) -> Result {
-    send(mpi, (sendbuf, sendcount, sendtype), (dest, sendtag, comm))?;
-    recv(mpi, (recvbuf, recvcount, recvtype), (source, recvtag, comm), status)
+    send(mpi, sent, (dest, sendtag, comm))?;
+    recv(mpi, received, (source, recvtag, comm), status)
 }
 
-pub fn probe(mpi: &mut Mpi, (source, tag, comm): PeerAndTag, status: Out<Status>) -> Result {
+pub fn probe(mpi: &mut Mpi, (source, tag, comm): Source, status: Out<Status>) -> Result {
     let pattern = mpi.comms.get(comm)?.pattern(source, tag)?;
     status.set(pattern.map_or(Ok(FROM_NOBODY), |it| mpi.matcher.probe(&it))?);
     Ok(())
 }
 
-pub fn iprobe(
-    mpi: &mut Mpi,
-    (source, tag, comm): PeerAndTag,
-    flag: Out<Flag>,
-    status: Out<Status>,
-) -> Result {
+pub fn iprobe(mpi: &mut Mpi, from: Source, flag: Out<Flag>, status: Out<Status>) -> Result {
+    let (source, tag, comm) = from;
     let pattern = mpi.comms.get(comm)?.pattern(source, tag)?;
     let has_come = |mpi: &Mpi| pattern.map_or(Ok(true), |it| Ok(mpi.matcher.peek(&it).is_some()));
-    if poll(mpi, flag, has_come)? { probe(mpi, (source, tag, comm), status) } else { Ok(()) }
+    if poll(mpi, flag, has_come)? { probe(mpi, from, status) } else { Ok(()) }
 }
 
 pub fn get_count(mpi: &mut Mpi, status: In<Status>, datatype: Datatype, count: Out<i32>) -> Result {

@@ -43,23 +43,20 @@ pub fn wait(mpi: &mut Mpi, request: Out<Request>, status: Out<Status>) -> Result
 
 pub fn waitall(
     mpi: &mut Mpi,
-    count: i32,
-    array_of_requests: OutArray<Request>,
+    (count, all): Requests,
     array_of_statuses: OutArray<Status>,
 ) -> Result {
-    (0..natural(count)?)
-        .try_for_each(|it| wait(mpi, array_of_requests.at(it), array_of_statuses.at(it)))
+    (0..natural(count)?).try_for_each(|it| wait(mpi, all.at(it), array_of_statuses.at(it)))
 }
 
 /// Takes the first request that is known to be complete, after a standstill if none is.
 pub fn waitany(
     mpi: &mut Mpi,
-    count: i32,
-    array_of_requests: OutArray<Request>,
+    (count, all): Requests,
     index: OutIndex,
     status: Out<Status>,
 ) -> Result {
-    let requests = array_of_requests.read(count)?;
+    let requests = all.read(count)?;
     let chosen = loop {
         let active = progress(mpi, &requests)?;
         match active.iter().find(|it| it.1 || active.len() == 1) {
@@ -69,7 +66,7 @@ pub fn waitany(
     };
     index.set(chosen);
     status.set(Status::EMPTY);
-    chosen.map_or(Ok(()), |it| wait(mpi, array_of_requests.at(it), status))
+    chosen.map_or(Ok(()), |it| wait(mpi, all.at(it), status))
 }
 
 pub fn test(mpi: &mut Mpi, request: Out<Request>, flag: Out<Flag>, status: Out<Status>) -> Result {
@@ -78,13 +75,12 @@ pub fn test(mpi: &mut Mpi, request: Out<Request>, flag: Out<Flag>, status: Out<S
 
 pub fn testall(
     mpi: &mut Mpi,
-    count: i32,
-    array_of_requests: OutArray<Request>,
+    (count, all): Requests,
     flag: Out<Flag>,
     array_of_statuses: OutArray<Status>,
 ) -> Result {
-    match poll_all(mpi, &array_of_requests.read(count)?, flag)? {
-        true => waitall(mpi, count, array_of_requests, array_of_statuses),
+    match poll_all(mpi, &all.read(count)?, flag)? {
+        true => waitall(mpi, (count, all), array_of_statuses),
         false => Ok(()),
     }
 }

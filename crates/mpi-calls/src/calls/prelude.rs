@@ -1,0 +1,45 @@
+//! What each module of calls uses.
+
+pub(super) use crate::{Mpi, Result, arguments::*, constants::*, handles::*};
+
+/// Declares tuples. The bindings take the names of their members from here.
+macro_rules! tuples {
+    ($($(#[$doc:meta])* $name:ident { $($member:ident: $type:ty),* })*) => {
+        $($(#[$doc])* pub type $name = ($($type),*);)*
+    };
+}
+
+tuples! {
+    /// A buffer, with the count and the datatype of its items.
+    Sent { buf: Choice, count: i32, datatype: Datatype }
+    Received { buf: OutChoice, count: i32, datatype: Datatype }
+    Broadcast { buffer: OutChoice, count: i32, datatype: Datatype }
+    /// The same, in a call that has both.
+    SendBuf { sendbuf: Choice, sendcount: i32, sendtype: Datatype }
+    RecvBuf { recvbuf: OutChoice, recvcount: i32, recvtype: Datatype }
+    /// A buffer, with a count and a displacement for each peer.
+    Scattered { sendbuf: Choice, sendcounts: Array<i32>, displs: Array<i32>, sendtype: Datatype }
+    Gathered { recvbuf: OutChoice, recvcounts: Array<i32>, displs: Array<i32>, recvtype: Datatype }
+    /// The same, in a call that has both.
+    SendParts { sendbuf: Choice, sendcounts: Array<i32>, sdispls: Array<i32>, sendtype: Datatype }
+    RecvParts { recvbuf: OutChoice, recvcounts: Array<i32>, rdispls: Array<i32>, recvtype: Datatype }
+    /// The same, with a datatype for each peer.
+    SendTyped { sendbuf: Choice, sendcounts: Array<i32>, sdispls: Array<i32>, sendtypes: Array<Datatype> }
+    RecvTyped { recvbuf: OutChoice, recvcounts: Array<i32>, rdispls: Array<i32>, recvtypes: Array<Datatype> }
+    /// A reduction's input and output, their count and datatype, and its operator.
+    Operands { sendbuf: Choice, recvbuf: OutChoice, count: i32, datatype: Datatype, op: Op }
+    /// The other end of a message.
+    Dest { dest: i32, tag: i32, comm: Comm }
+    Source { source: i32, tag: i32, comm: Comm }
+    /// The root of a collective, and its communicator.
+    Root { root: i32, comm: Comm }
+    /// A count, and so many ranks.
+    RankList { n: i32, ranks: Array<i32> }
+    /// A count, and so many requests.
+    Requests { count: i32, array_of_requests: OutArray<Request> }
+    /// A datatype, and one that is made from it.
+    Derived { oldtype: Datatype, newtype: Out<Datatype> }
+    /// How many blocks a datatype has, and the length of all or of each.
+    Blocks { count: i32, blocklength: i32 }
+    Lengths { count: i32, array_of_blocklengths: Array<i32> }
+}
