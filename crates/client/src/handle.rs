@@ -35,7 +35,7 @@ pub(crate) fn unique_number() -> u64 {
 }
 
 macro_rules! handle {
-    ($(#[$doc:meta])* $name:ident($id:ty), $noun:literal) => {
+    ($($(#[$doc:meta])* $name:ident($id:ty), $noun:literal)*) => {$(
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
         pub struct $name(pub(crate) Owner, pub(crate) $id);
@@ -50,31 +50,21 @@ macro_rules! handle {
                 if self.0.job == owner.job { Ok(self.1) } else { Err(Misuse::ForeignHandle($noun)) }
             }
         }
-    };
+    )*};
 }
 
 handle! {
     /// A field of a job.
     FieldRef(FieldId), "field"
-}
-handle! {
     /// A grid or graph of a job.
     TopologyRef(TopologyId), "topology"
-}
-handle! {
     /// A kernel of a job.
     KernelRef(KernelId), "kernel"
-}
-handle! {
     /// A subset of a job's partitions.
     SubsetRef(SetId), "subset"
-}
-handle! {
     /// A scalar that the workers will make. [Read](crate::Job::read) it to wait for it, or pass it
     /// on unread and keep running. One made in a loop means that of the last round afterwards.
     Value(ValueId), "value"
-}
-handle! {
     /// A scalar that can be assigned again, which carries it from one round of a loop to the next.
     Variable(usize), "variable"
 }

@@ -16,8 +16,6 @@ pub const TICK_MS: u64 = 20;
 id_type! {
     /// A connection. Never reused.
     ConnId(u64)
-}
-id_type! {
     /// Pairs an [`Action::Confirm`] with its answer.
     Ticket(u64)
 }

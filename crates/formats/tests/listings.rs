@@ -75,11 +75,15 @@ fn derives_serde(attributes: &[Attribute]) -> bool {
     lists.any(|list| words(&list.tokens.to_string()).any(is_serde))
 }
 
-/// Reads `id_type! { Name(u32) }` as the struct that it makes.
-fn id_type(input: syn::parse::ParseStream) -> syn::Result<Item> {
-    input.call(Attribute::parse_outer)?;
-    let (name, fields): (Ident, syn::FieldsUnnamed) = (input.parse()?, input.parse()?);
-    Ok(parse_quote!(#[derive(Serialize)] struct #name #fields;))
+/// Reads `id_type! { Name(u32) }` as the structs that it makes.
+fn id_types(input: syn::parse::ParseStream) -> syn::Result<Vec<Item>> {
+    let mut made = Vec::new();
+    while !input.is_empty() {
+        input.call(Attribute::parse_outer)?;
+        let (name, fields): (Ident, syn::FieldsUnnamed) = (input.parse()?, input.parse()?);
+        made.push(parse_quote!(#[derive(Serialize)] struct #name #fields;));
+    }
+    Ok(made)
 }
 
 /// An item's name, and whether it is encoded.
@@ -111,7 +115,8 @@ fn define(krate: &str, file: &Path, items: Vec<Item>, all: &mut Vec<Definition>)
             Item::Macro(it)
                 if it.mac.path.segments.last().is_some_and(|s| s.ident == "id_type") =>
             {
-                it.mac.parse_body_with(id_type).unwrap()
+                define(krate, file, it.mac.parse_body_with(id_types).unwrap(), all);
+                continue;
             }
             item => item,
         };

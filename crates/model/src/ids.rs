@@ -1,9 +1,9 @@
 //! Typed numbers, so that one kind cannot be passed for another.
 
-/// Defines a number type with its own name.
+/// Defines number types with their own names.
 #[macro_export]
 macro_rules! id_type {
-    ($(#[$doc:meta])* $name:ident($int:ty)) => {
+    ($($(#[$doc:meta])* $name:ident($int:ty))*) => {$(
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(serde::Serialize, serde::Deserialize)]
@@ -28,42 +28,26 @@ macro_rules! id_type {
                 self.0.fmt(f)
             }
         }
-    };
+    )*};
 }
 
 id_type! {
     /// A partition. On a grid it is the tile's row-major index, so land leaves gaps.
     PartitionId(u32)
-}
-id_type! {
     /// A field, numbered in order of declaration.
     FieldId(u32)
-}
-id_type! {
     /// A topology, numbered in order of declaration.
     TopologyId(u32)
-}
-id_type! {
     /// A kernel, numbered in order of declaration.
     KernelId(u32)
-}
-id_type! {
     /// A named subset of the partitions, numbered in order of declaration.
     SetId(u32)
-}
-id_type! {
     /// A scalar variable inside one block.
     Register(u32)
-}
-id_type! {
     /// What a register held when its block ended. The job's blocks number theirs in one sequence.
     ValueId(u64)
-}
-id_type! {
     /// A statement's place in its job's stream; equally, the count of statements before it.
     StatementId(u64)
-}
-id_type! {
     /// A count of finished iterations; equally, the number of the one in progress, from zero.
     Iteration(u64)
 }

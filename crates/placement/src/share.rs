@@ -6,8 +6,6 @@ use stencil_model::{Link, PartitionId, SetId, id_type};
 id_type! {
     /// A worker's number within one job. Never reused: a worker that leaves and comes back gets another.
     RankId(u32)
-}
-id_type! {
     /// The version of a job's placement and graph. It rises at each patch.
     Epoch(u64)
 }

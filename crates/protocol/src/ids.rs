@@ -8,33 +8,19 @@ use stencil_placement::RankId;
 id_type! {
     /// A job. Never reused in one cluster, unlike its name, even by another log. Ids rise, with gaps.
     JobId(u64)
-}
-id_type! {
     /// Rises with each new leader.
     Term(u64)
-}
-id_type! {
     /// Rises each time that one leader asks who holds a checkpoint.
     ConfirmationId(u64)
-}
-id_type! {
     /// Rises at each rollback of one job.
     Attempt(u32)
-}
-id_type! {
     /// Tells one run of a process, one leadership or one job from any other. Random, so neither a
     /// lost disk nor a wrong clock can repeat one.
     Incarnation(u64)
-}
-id_type! {
     /// A place in one attempt's sequence of orders.
     Position(u64)
-}
-id_type! {
     /// A checkpoint of one job. It rises across attempts too, so a failed one is never retried.
     CheckpointId(u64)
-}
-id_type! {
     /// One rank's partitions in one checkpoint.
     ShardId(u32)
 }
