@@ -5,10 +5,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 use stencil_model::{Pieces, Scalar, Selection, Statement, ValueId};
-use stencil_protocol::Incarnation;
 use stencil_protocol::client::Claim;
 use stencil_protocol::client::Resources;
-use stencil_protocol::client::{DriverNumber, FileNews, Past};
+use stencil_protocol::client::{FileNews, Opened, Past};
 use stencil_protocol::status::Traffic;
 
 use crate::{Error, Monitor, Result, Session};
@@ -91,13 +90,13 @@ pub trait Backend: Send {
         Ok(TilingBasis::Resources(Resources { workers: 1, cores: 5, round_trip_us: 0 }))
     }
 
-    /// How many parts an earlier driver gave the mesh whose table of numbers has this name.
-    fn mesh_parts(&self, _numbers: &str) -> Option<u32> {
-        None
-    }
-
     /// Sets the hook that ends waits early.
     fn set_interrupt(&mut self, _interrupt: Interrupt) {}
+
+    /// What a cluster said when this driver opened the job, but for the job's [past](Self::past).
+    fn opened(&self) -> Option<&Opened> {
+        None
+    }
 
     /// The controller's traffic with the job's workers, where there is a controller.
     fn traffic(&mut self) -> Result<Traffic> {
@@ -112,16 +111,6 @@ pub trait Backend: Send {
     /// This driver's hold on the job, where there is a cluster.
     fn tenure(&self) -> Option<Arc<dyn Tenure>> {
         None
-    }
-
-    /// The job's incarnation, where there is a cluster.
-    fn incarnation(&self) -> Option<Incarnation> {
-        None
-    }
-
-    /// This driver's place among the job's.
-    fn driver_number(&self) -> DriverNumber {
-        DriverNumber::default()
     }
 
     /// Whether an earlier driver got further than this one has yet.

@@ -9,8 +9,7 @@ use stencil_model::files::Version;
 use stencil_model::{Failure, Pieces, Scalar, Selection, Statement, ValueId};
 use stencil_net::Connection;
 use stencil_paths::{Access, Versions};
-use stencil_protocol::Incarnation;
-use stencil_protocol::client::{Claim, DriverNumber, Opened, Outcome, Past, Refusal};
+use stencil_protocol::client::{Claim, Opened, Outcome, Past, Refusal};
 use stencil_protocol::node::DriverRefusal;
 use stencil_protocol::status::Traffic;
 
@@ -39,12 +38,8 @@ pub(super) struct Remote {
     tenure: Arc<ClusterTenure>,
     /// Whether to tell the controllers when this driver shows its user that the job has failed.
     reports_failure: Cell<bool>,
-    incarnation: Incarnation,
-    driver: DriverNumber,
+    opened: Opened,
     link: Arc<Link>,
-    builtins: Option<Vec<String>>,
-    auto_tiles: Option<Vec<u32>>,
-    mesh_parts: Vec<(String, u32)>,
     keeps_last_fetch: bool,
     _guard_mark: Option<GuardMark>,
     is_finishing: bool,
@@ -57,14 +52,14 @@ impl Remote {
     pub fn start(
         cluster: &Cluster,
         claim: Claim,
-        opened: Opened,
+        mut opened: Opened,
         connection: Connection,
         is_submitted: bool,
         has_epilogue: bool,
     ) -> Self {
         let link = Arc::new(Link::default());
         link.session.lock().set_memory_limit(stencil_forensics::cgroup::memory_limit());
-        link.session.lock().on_opened(opened.past);
+        link.session.lock().on_opened(std::mem::take(&mut opened.past));
         let run = link.clone().run(
             cluster.controllers.clone(),
             claim.clone(),
@@ -77,12 +72,8 @@ impl Remote {
             claim,
             tenure: Arc::new(tenure),
             reports_failure: Cell::new(!is_submitted),
-            incarnation: opened.incarnation,
-            driver: opened.driver.clone(),
+            opened,
             link,
-            builtins: opened.builtins,
-            auto_tiles: opened.auto_tiles,
-            mesh_parts: opened.mesh_parts,
             keeps_last_fetch: has_epilogue,
             _guard_mark: GuardMark::if_guarded(is_submitted),
             is_finishing: false,
@@ -248,18 +239,14 @@ impl Backend for Remote {
     }
 
     fn builtins(&self) -> Option<Vec<String>> {
-        self.builtins.clone()
+        self.opened.builtins.clone()
     }
 
     fn tiling_basis(&mut self) -> Result<TilingBasis> {
-        match self.auto_tiles.clone() {
+        match self.opened.auto_tiles.clone() {
             Some(tiles) => Ok(TilingBasis::Recorded(tiles)),
             None => self.wait_for(|session| session.resources()).map(TilingBasis::Resources),
         }
-    }
-
-    fn mesh_parts(&self, numbers: &str) -> Option<u32> {
-        self.mesh_parts.iter().find(|(name, _)| name == numbers).map(|&(_, parts)| parts)
     }
 
     fn set_interrupt(&mut self, interrupt: Interrupt) {
@@ -271,8 +258,8 @@ impl Backend for Remote {
         self.wait_for(|session| session.traffic())
     }
 
-    fn incarnation(&self) -> Option<Incarnation> {
-        Some(self.incarnation)
+    fn opened(&self) -> Option<&Opened> {
+        Some(&self.opened)
     }
 
     fn claim(&self) -> Option<&Claim> {
@@ -281,10 +268,6 @@ impl Backend for Remote {
 
     fn tenure(&self) -> Option<Arc<dyn Tenure>> {
         Some(self.tenure.clone())
-    }
-
-    fn driver_number(&self) -> DriverNumber {
-        self.driver.clone()
     }
 
     fn past(&self) -> Arc<Past> {

@@ -20,7 +20,7 @@ const REGISTERS_MAX: u32 = 16 * 1024;
 /// The variable that counts the random streams used in this iteration.
 const STREAMS: usize = 0;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct OpenBlock {
     body: Body,
     args: Vec<Arg>,
@@ -46,22 +46,11 @@ struct OpenScope {
     has_break: bool,
 }
 
-impl Default for OpenBlock {
-    fn default() -> Self {
-        Self {
-            body: Body::default(),
-            args: Vec::new(),
-            first_value: ValueId(0),
-            first_unawaited: ValueId(0),
-            scopes: Vec::new(),
-            outermost: 0,
-            variables: vec![Arg::Literal(0_u64.into())],
-            carried: BTreeMap::new(),
-        }
-    }
-}
-
 impl OpenBlock {
+    pub fn first() -> Self {
+        Self { variables: vec![Arg::Literal(0_u64.into())], ..Self::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.body.ops.is_empty()
     }

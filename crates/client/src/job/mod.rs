@@ -105,7 +105,7 @@ impl Job {
             owner: Owner::unique(),
             structure: past.on_demand.clone(),
             on_cluster: backend.is_catching_up().then(|| past.on_demand.clone()),
-            block: OpenBlock::default(),
+            block: OpenBlock::first(),
             fingerprinter: Fingerprinter::default(),
             constants: Default::default(),
             scratch: ScratchFields::default(),
@@ -151,12 +151,12 @@ impl Job {
     /// A random number that tells the job from any other, even where a cluster's folders were
     /// emptied and its ids began again. It lasts as long as the [id](Self::id) does.
     pub fn incarnation(&self) -> Option<Incarnation> {
-        self.backend.as_ref()?.incarnation()
+        Some(self.backend.as_ref()?.opened()?.incarnation)
     }
 
     /// This driver's place among the job's.
     pub fn driver_number(&mut self) -> Result<DriverNumber> {
-        Ok(self.backend()?.driver_number())
+        Ok(self.backend()?.opened().map(|it| it.driver.clone()).unwrap_or_default())
     }
 
     /// Asks the leader, and fails if this driver has been replaced or its job has ended since.

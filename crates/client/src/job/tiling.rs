@@ -54,7 +54,8 @@ impl Job {
     pub fn auto_parts(&mut self, faces: u64, numbers: &str) -> Result<u32> {
         let exported = self.import.as_ref().and_then(|import| import.binding_parts(numbers));
         let parts = (faces.isqrt() / 3).max(faces.div_ceil(PART_FACES_MAX)).clamp(1, PARTS_MAX);
-        Ok(self.backend()?.mesh_parts(numbers).or(exported).unwrap_or(parts as u32))
+        let mut logged = self.backend()?.opened().into_iter().flat_map(|it| &it.mesh_parts);
+        Ok(logged.find(|it| it.0 == numbers).map(|it| it.1).or(exported).unwrap_or(parts as u32))
     }
 }
 
