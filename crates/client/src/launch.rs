@@ -7,30 +7,15 @@ use stencil_model::{Reduce, Scalar};
 use crate::{FieldRef, KernelRef, SubsetRef, TopologyRef, Value};
 
 /// A scalar input: given by the driver, or made by the workers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::From)]
 pub enum Param {
     /// Given by the driver.
+    #[from(Scalar, f64, u64, i64)]
     Literal(Scalar),
     /// Passed on unread.
+    #[from]
     Value(Value),
 }
-
-impl From<Value> for Param {
-    fn from(value: Value) -> Self {
-        Self::Value(value)
-    }
-}
-
-macro_rules! literals {
-    ($($literal:ty),*) => {$(
-        impl From<$literal> for Param {
-            fn from(literal: $literal) -> Self {
-                Self::Literal(literal.into())
-            }
-        }
-    )*};
-}
-literals!(Scalar, f64, u64, i64);
 
 /// One kernel over a set of partitions, for [`Job::launch`](crate::Job::launch). A task finds
 /// each of its inputs at the index that it has here.
@@ -144,11 +129,6 @@ impl Launch {
     pub fn reduce(mut self, reduce: Reduce) -> Self {
         self.reductions.push(reduce);
         self
-    }
-
-    /// Lets tasks contribute to a vector, whose `bins` are consecutive reductions.
-    pub fn reduce_to_bins(self, reduce: Reduce, bins: usize) -> Self {
-        std::iter::repeat_n(reduce, bins).fold(self, Self::reduce)
     }
 }
 

@@ -29,7 +29,8 @@ pub trait SharedMemory: Send + Sync {
 }
 
 /// A growable run of bytes, aligned to 64 bytes. It holds one partition's field, or one halo.
-#[derive(Default)]
+#[derive(Default, derive_more::Debug)]
+#[debug("Buffer({len} bytes: {:02x?})", &self[..self.len.min(16)])]
 pub struct Buffer {
     /// At least `len` bytes. Only [`Self::trim`] shortens it, so that refilling does not allocate or zero.
     lines: Vec<Line>,
@@ -216,12 +217,6 @@ impl PartialEq for Buffer {
 }
 
 impl Eq for Buffer {}
-
-impl std::fmt::Debug for Buffer {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Buffer({} bytes: {:02x?})", self.len, &self[..self.len.min(16)])
-    }
-}
 
 impl Serialize for Buffer {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {

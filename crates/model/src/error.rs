@@ -1,5 +1,6 @@
 //! What can be wrong with a statement, and what can go wrong when it runs.
 
+use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
 use crate::{Iteration, PartitionId};
@@ -63,7 +64,8 @@ pub enum ModelError {
 }
 
 /// A task, or a whole launch, as a person would name it.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display)]
+#[display("kernel `{kernel}`{} at iteration {iteration}", in_partition(*partition))]
 pub struct Place {
     /// The kernel's name.
     pub kernel: String,
@@ -73,14 +75,8 @@ pub struct Place {
     pub iteration: Iteration,
 }
 
-impl std::fmt::Display for Place {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "kernel `{}`", self.kernel)?;
-        if let Some(partition) = self.partition {
-            write!(f, " in partition {partition}")?;
-        }
-        write!(f, " at iteration {}", self.iteration)
-    }
+fn in_partition(partition: Option<PartitionId>) -> String {
+    partition.map_or(String::new(), |it| format!(" in partition {it}"))
 }
 
 /// Why a job failed. Running it again would fail the same way.
@@ -179,14 +175,8 @@ impl KernelError {
     }
 }
 
-impl From<String> for KernelError {
-    fn from(message: String) -> Self {
-        Self { message, is_machine_unlike: false, is_ambiguous: false }
-    }
-}
-
-impl From<&str> for KernelError {
-    fn from(message: &str) -> Self {
-        message.to_owned().into()
+impl<T: Into<String>> From<T> for KernelError {
+    fn from(message: T) -> Self {
+        Self { message: message.into(), is_machine_unlike: false, is_ambiguous: false }
     }
 }

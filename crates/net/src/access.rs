@@ -53,7 +53,8 @@ struct Versioned<T> {
 struct Anything {}
 
 /// The credentials of one [`Role`] in one cluster. Cheap to clone.
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
+#[debug("Access({:?} of {})", self.role(), self.cluster_id())]
 pub struct Access {
     pub(crate) credentials: Arc<Credentials>,
     pub(crate) tls: Arc<Settings>,
@@ -162,12 +163,6 @@ impl Access {
         let versioned = Versioned { stencil_access_version: FILE_VERSION, contents };
         writeln!(draft.file(), "{}", serde_json::to_string_pretty(&versioned)?)?;
         Ok(draft)
-    }
-}
-
-impl std::fmt::Debug for Access {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Access({:?} of {})", self.role(), self.cluster_id())
     }
 }
 

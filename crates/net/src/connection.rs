@@ -15,6 +15,8 @@ use crate::{Error, Receiver, Role, Sender, Service, halves, tls};
 const SEND_BUFFER_BYTES: usize = 1 << 20;
 
 /// An ordered, two-way stream of frames to an authenticated peer. Dropping it closes it.
+#[derive(derive_more::Debug)]
+#[debug("Connection({service:?} with {peer_addr})")]
 pub struct Connection {
     sender: Sender,
     receiver: Receiver,
@@ -119,11 +121,5 @@ impl Connection {
     /// See [`Sender::flush`].
     pub(crate) async fn flush(&mut self) -> Result<(), Error> {
         self.sender.flush().await
-    }
-}
-
-impl std::fmt::Debug for Connection {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Connection({:?} with {})", self.service, self.peer_addr)
     }
 }

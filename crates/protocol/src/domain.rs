@@ -12,11 +12,15 @@ pub struct FailureDomain {
 }
 
 /// The failure of several machines at once.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, derive_more::Display,
+)]
 pub enum CorrelatedLoss {
     /// Of all that are not durable.
+    #[display("every preemptible machine")]
     Preemptible,
     /// Of all in this zone.
+    #[display("zone {_0}")]
     Zone(String),
 }
 
@@ -45,14 +49,5 @@ impl FailureDomain {
     pub fn risks(&self) -> impl Iterator<Item = CorrelatedLoss> + use<> {
         let preemption = (!self.is_durable).then_some(CorrelatedLoss::Preemptible);
         preemption.into_iter().chain(self.zone.clone().map(CorrelatedLoss::Zone))
-    }
-}
-
-impl std::fmt::Display for CorrelatedLoss {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::Preemptible => f.write_str("every preemptible machine"),
-            Self::Zone(zone) => write!(f, "zone {zone}"),
-        }
     }
 }

@@ -67,36 +67,29 @@ pub struct CopyStatus {
 }
 
 /// What keeps a drained machine from being removed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
 pub enum DrainState {
     /// Nothing does.
+    #[display("drained, and safe to remove")]
     Safe,
     /// The leader is new, and has yet to hear from every machine.
+    #[display("draining: the leader has yet to hear from every machine")]
     Unknown,
     /// Its node is not connected, so its copies can be neither listed nor moved.
+    #[display("drained, but its node is not connected, so its copies cannot be moved")]
     Absent,
     /// It still runs part of a job.
+    #[display("draining: its work is moving to other machines")]
     Working,
     /// Some packs rely on its copies, or a checkpoint is still being written to it.
+    #[display("draining: its copies are being made again on other machines")]
     Copying,
     /// The same, but too few other machines are up to take the copies.
+    #[display(
+        "idle, but not safe to remove: fewer than three other machines can take its copies; \
+         add a machine, make room on a full disk, or export first"
+    )]
     NoRoom,
-}
-
-impl std::fmt::Display for DrainState {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str(match self {
-            Self::Safe => "drained, and safe to remove",
-            Self::Unknown => "draining: the leader has yet to hear from every machine",
-            Self::Absent => "drained, but its node is not connected, so its copies cannot be moved",
-            Self::Working => "draining: its work is moving to other machines",
-            Self::Copying => "draining: its copies are being made again on other machines",
-            Self::NoRoom => {
-                "idle, but not safe to remove: fewer than three other machines can take its copies; \
-                 add a machine, make room on a full disk, or export first"
-            }
-        })
-    }
 }
 
 /// What a process is for.

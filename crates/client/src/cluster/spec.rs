@@ -8,27 +8,11 @@ use stencil_protocol::{JobId, MachineName};
 pub fn job_spec(name: impl Into<String>) -> JobSpec {
     JobSpec {
         name: name.into(),
-        workers: None,
-        spares: 0,
-        iterations: None,
-        checkpoint_every_ms: None,
-        work_lost_max_ms: None,
-        umask: None,
         templates: true,
         balance: true,
-        placement: Default::default(),
-        driver_grace_ms: None,
-        debug_folder: None,
         record_page_bytes: stencil_protocol::record::PAGE_BYTES,
-        submission: None,
-        is_rerun: false,
-        number_in_script: None,
-        name_in_script: None,
-        is_named_as_first: false,
         is_cap_firm: true,
-        is_opened_in_loop: false,
-        has_epilogue: false,
-        ghost_zones: None,
+        ..JobSpec::default()
     }
 }
 

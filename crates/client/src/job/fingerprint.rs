@@ -5,7 +5,7 @@
 //! parameters. A fingerprint therefore covers what each of those stands for, and not its encoding.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{Hash, Hasher};
+use std::hash::{BuildHasher, BuildHasherDefault, Hash, Hasher};
 
 use stencil_model::*;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -116,7 +116,5 @@ impl Fingerprinter {
 }
 
 pub(super) fn digest(item: impl Hash) -> u64 {
-    let mut hasher = Xxh3Default::new();
-    item.hash(&mut hasher);
-    hasher.finish()
+    BuildHasherDefault::<Xxh3Default>::new().hash_one(item)
 }

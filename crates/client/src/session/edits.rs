@@ -12,7 +12,7 @@ use stencil_protocol::record::{CUT_TO_DISCARD, Entry, Kind};
 pub(crate) const OTHER_LAUNCHES: &str = "its launches or their arguments differ";
 
 /// Why a driver asks whether its record ends a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Cause {
     /// It is about to add an op.
     NextOp,
@@ -21,6 +21,7 @@ pub(crate) enum Cause {
     /// The script uses a file.
     File,
     /// The script waits, reads a value, or issues a statement of another kind.
+    #[default]
     Asked,
     /// The script ends an iteration, fetches, begins its resumable loop or finishes. The record
     /// must do the same next.

@@ -579,7 +579,7 @@ impl Session {
         let end = |stop| match stop {
             Stop::Diverged(why) => End::Refused(Refusal::Invalid(why)),
             Stop::Finished => End::Job(Outcome::Finished),
-            Stop::Unreadable => End::Broken("the job's record cannot be read".into()),
+            Stop::Unreadable(_) => End::Broken("the job's record cannot be read".into()),
         };
         outcome.map_err(|stop| self.close(end(stop))).ok()
     }

@@ -28,22 +28,17 @@ use super::values::Values;
 const BUFFER_BYTES: usize = 8 << 20;
 
 /// Why a replay cannot go on.
-#[derive(Debug)]
+#[derive(Debug, derive_more::From)]
 pub(super) enum Stop {
     /// The driver does not do what the record says. The text is for the user.
     Diverged(String),
     /// The driver fetches what its predecessor fetched last, just before it finished the job.
     Finished,
-    Unreadable,
+    #[from]
+    Unreadable(Unreadable),
 }
 
-impl From<Unreadable> for Stop {
-    fn from(_: Unreadable) -> Self {
-        Self::Unreadable
-    }
-}
-
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Replay {
     /// Where the part that came with an export ends, until the driver has got there.
     imported: Option<u64>,
@@ -99,22 +94,8 @@ impl Replay {
             imported: record.map(|record| record.bytes),
             end: past.end.record,
             readable: past.first_point.map_or(past.end.record, |first| first.record),
-            offset: 0,
-            buffer: BytesMut::new(),
-            is_asked: false,
-            next: None,
-            place: 0,
-            answer: Vec::new(),
-            iteration: Iteration(0),
-            value: ValueId(0),
-            lenient: Leniency::default(),
             edits: export.map(Edits::new).unwrap_or_default(),
-            is_wait_announced: false,
-            cause: Cause::Asked,
-            difference: String::new(),
-            is_skipping: false,
-            has_skipped: false,
-            landed: None,
+            ..Self::default()
         })
     }
 
@@ -383,7 +364,7 @@ impl Replay {
             Kind::RestartPoint if std::mem::take(&mut self.is_skipping) => {
                 self.landed = Some(entry.scalars().collect());
             }
-            _ if self.is_skipping => return Err(Stop::Unreadable),
+            _ if self.is_skipping => return Err(Unreadable.into()),
             Kind::RestartPoint => return Ok(Some(entry)),
             _ if is_lenient && lenient.foreign_entries > 0 => lenient.foreign_entries -= 1,
             Kind::Import if is_lenient => lenient.foreign_entries = entry.word,

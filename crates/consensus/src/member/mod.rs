@@ -392,7 +392,7 @@ impl Member {
             .or(has_outdated_excuse.then_some(Waiting::ForExcuseToEnd));
         let rank = self.founding().map_or(0, |it| it.standing.rank());
         let log_end = self.last_log_id().map(|id| (rank, id.leader_id.term, id.index()));
-        let (witnesses, witness_quorum) = (lists.settled_machines(), lists.current.write_quorum());
+        let (witnesses, witness_quorum) = (lists.settled_machines(), lists.current.write_quorum);
         Status { role, leader, witnesses, witness_quorum, waiting, log_end }
     }
 }

@@ -65,7 +65,7 @@ impl Selection {
         let (pool, failure) = (&member.witnesses, member.config.timing.failure);
         let listed: Vec<_> = current.ids().collect();
         self.heard.retain(|id, _| listed.contains(id));
-        let mut chosen = current.machines().clone();
+        let mut chosen = current.machines.clone();
         chosen.retain(|&id, _| {
             let heard = self.heard.entry(id).or_insert_with(Instant::now);
             *heard = pool.last_answer(id).map_or(*heard, |(_, at)| at.max(*heard));
@@ -97,7 +97,7 @@ impl Selection {
             current.to_excuse(&voters, &peer_liveness.gone(), is_back, nodes)
         };
         let mut excused = to_excuse();
-        if !excused.is_subset(current.excused()) {
+        if !excused.is_subset(&current.excused) {
             // One may have returned since its last probe, and its operator may stop the next.
             peer_liveness.probe_now(member, &excused).await;
             excused = to_excuse();
@@ -108,16 +108,16 @@ impl Selection {
         let have_left =
             self.heard.values().all(|at| at.elapsed() > member.config.timing.departed());
         let is_answering = |id| pool.last_answer(id).is_some_and(|it| it.1.elapsed() < failure / 2);
-        let is_due = chosen != *current.machines()
-            && (have_left || chosen.keys().copied().any(is_answering));
+        let is_due =
+            chosen != current.machines && (have_left || chosen.keys().copied().any(is_answering));
         if !excused.is_empty() {
-            if excused != *current.excused() {
+            if excused != current.excused {
                 let text =
                     "too few nodes are left, so the remaining controllers vouch for each other";
                 tracing::info!(decision = "leadership", ?excused, "{text}");
                 self.propose(member, current, Some(WitnessList::excusing(excused)));
             }
-        } else if is_due || !current.excused().is_empty() {
+        } else if is_due || !current.excused.is_empty() {
             tracing::info!(witnesses = ?chosen.values(), "changing the witnesses");
             self.propose(member, current, Some(WitnessList::new(chosen, &member.config.machine)));
         }

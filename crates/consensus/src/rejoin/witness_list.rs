@@ -13,12 +13,14 @@ pub type WitnessReplies = BTreeMap<WitnessId, CatchUpPoint>;
 
 /// Who vouches for a commit: either some nodes, with their machines' names,
 /// or all the voters that are not excused.
+#[readonly::make]
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WitnessList {
-    machines: BTreeMap<WitnessId, String>,
-    write_quorum: usize,
+    pub machines: BTreeMap<WitnessId, String>,
+    /// How many witnesses must record a mark.
+    pub write_quorum: usize,
     /// If there are any, no commit may leave out another voter.
-    excused: BTreeSet<MemberId>,
+    pub excused: BTreeSet<MemberId>,
 }
 
 impl WitnessList {
@@ -59,18 +61,9 @@ impl WitnessList {
         chosen
     }
 
-    /// How many witnesses must record a mark.
-    pub fn write_quorum(&self) -> usize {
-        self.write_quorum
-    }
-
     /// The other voters are each other's witnesses.
     pub fn excusing(excused: BTreeSet<MemberId>) -> Self {
         Self { excused, ..Self::default() }
-    }
-
-    pub fn excused(&self) -> &BTreeSet<MemberId> {
-        &self.excused
     }
 
     /// The voters that the next list should excuse. `machines` has the nodes that could be listed
@@ -103,10 +96,6 @@ impl WitnessList {
 
     fn excuses_all(&self, voters: &[MemberId]) -> bool {
         voters.iter().all(|id| self.excused.contains(id))
-    }
-
-    pub fn machines(&self) -> &BTreeMap<WitnessId, String> {
-        &self.machines
     }
 
     pub fn ids(&self) -> impl Iterator<Item = WitnessId> {

@@ -10,19 +10,16 @@ const REFILL_SHARE: f64 = 0.25;
 /// Outages that follow each other closely share one allowance, so a link that is down most of the
 /// time breaks like one that stays down. Only the time spent dialling counts. A congested link
 /// loses connections too, but soon gets new ones.
+#[readonly::make]
 #[derive(Default)]
 pub(super) struct Allowance {
     /// While the link has no connection, when it gives up.
-    deadline: Option<Instant>,
+    pub deadline: Option<Instant>,
     /// When the link last got a connection, and how much of the allowance it had left then.
     left: Option<(Instant, Duration)>,
 }
 
 impl Allowance {
-    pub fn deadline(&self) -> Option<Instant> {
-        self.deadline
-    }
-
     /// Begins or continues an outage, and returns its deadline.
     pub fn on_dial(&mut self, now: Instant, timeouts: LinkTimeouts) -> Instant {
         let refilled = self.left.map_or(timeouts.reconnect, |(since, left)| {

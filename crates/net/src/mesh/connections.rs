@@ -58,7 +58,7 @@ struct Route {
 
 impl Route {
     fn is_connected_to(&self, peer: MeshId) -> bool {
-        self.peer == Some(peer) && self.allowance.deadline().is_none()
+        self.peer == Some(peer) && self.allowance.deadline.is_none()
     }
 }
 
@@ -242,7 +242,7 @@ impl MeshConnections {
     /// Has a link that lost a connection dial again, or breaks it.
     fn reconnect(&mut self, link: &Link, error: &Error) {
         let (Some(route), now) = (self.routes.get_mut(&link.token), Instant::now()) else { return };
-        let deadline = route.allowance.deadline();
+        let deadline = route.allowance.deadline;
         if !is_transient(error) || deadline.is_some_and(|deadline| now >= deadline) {
             return link.fail(error);
         }

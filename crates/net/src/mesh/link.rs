@@ -27,6 +27,8 @@ const BACKLOG_BYTES_MAX: usize = 4 * MESH_FRAME_LIMIT;
 /// link breaks. A connection that fails is replaced, and the link breaks only if that cannot be done
 /// in time. There is no order between links, so the last frames of a broken one can arrive after
 /// the first of its replacement.
+#[derive(derive_more::Debug)]
+#[debug("Link({addr})")]
 pub struct Link {
     pub(super) token: Token,
     addr: SocketAddr,
@@ -123,7 +125,7 @@ impl Link {
 
     /// How many records it has sent so far.
     pub(super) fn sent(&self) -> u64 {
-        self.outbound.lock().sent()
+        self.outbound.lock().sent
     }
 
     /// Sends on `wire` from now on, after the `received` records that the peer has. The link has no
@@ -218,11 +220,5 @@ impl Link {
             outbound.detach();
         }
         self.backlog.fetch_sub(outbound.take_written(), Release);
-    }
-}
-
-impl std::fmt::Debug for Link {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Link({})", self.addr)
     }
 }

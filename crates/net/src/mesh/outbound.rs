@@ -20,11 +20,12 @@ use crate::Error;
 const TRIM_EVERY_RECORDS: usize = 16;
 const TRIM_EVERY_BYTES: usize = 64 << 10;
 
+#[readonly::make]
 #[derive(Default)]
 pub(super) struct Outbound {
     wire: Option<Arc<Wire>>,
     /// How many records have been taken from the link's queue.
-    sent: u64,
+    pub sent: u64,
     /// The newest of those records, if they were taken back from a failed connection and have not
     /// been resent yet.
     to_resend: VecDeque<Record>,
@@ -38,11 +39,6 @@ pub(super) struct Outbound {
 }
 
 impl Outbound {
-    /// How many records have been sent, on all wires so far.
-    pub fn sent(&self) -> u64 {
-        self.sent
-    }
-
     /// Continues on `wire`, after the `received` records that the peer has.
     pub fn attach(&mut self, wire: Arc<Wire>, link: Token, received: u64) -> Result<(), Error> {
         let missing = self.sent.checked_sub(received);

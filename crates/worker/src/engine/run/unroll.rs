@@ -22,6 +22,7 @@ use crate::engine::values::Cell;
 const ROUNDS_WITHOUT_LAUNCH_MAX: u32 = 1_000_000;
 
 /// The state of the worker as of the end of the tape.
+#[derive(Default)]
 pub struct Unroller {
     /// The end of the latest grant.
     pub granted: Position,
@@ -75,21 +76,7 @@ impl Frame {
 
 impl Unroller {
     pub fn new(granted: Position, templates: Vec<Arc<Template>>) -> Self {
-        Self {
-            granted,
-            stamp: Stamp::default(),
-            iteration: Iteration::default(),
-            serial: Serial::default(),
-            audiences: Audiences::default(),
-            branch: Branch::Outside,
-            zones: Zones::default(),
-            stretch: None,
-            queue: VecDeque::new(),
-            templates,
-            template: None,
-            frame: Frame::default(),
-            in_flight: Vec::new(),
-        }
+        Self { granted, templates, ..Self::default() }
     }
 
     /// Queues the part of `grant` that is new.
