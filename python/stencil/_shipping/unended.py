@@ -21,6 +21,8 @@ _KEPT_S = 30 * 86400
 _file: Path | None = None
 _script: list[str] = []
 """The script's path, and a hash of its text."""
+_command: str | None = None
+"""The name that commit 82057b98 gave to the note."""
 _noted: str | None = None
 _ended_with_it: list[Path] = []
 """All the notes of that job that the script has found."""
@@ -46,12 +48,13 @@ def is_script() -> bool:
 
 def _left_by_script() -> Iterator[tuple[str, str]]:
     """Those whose end no run of this script in this folder saw, whatever its name and arguments."""
-    global _file
+    global _file, _command
     if not ((script := "".join(map(str, sys.argv[:1]))).endswith(".py") and is_users_file(script)):
         return
     folder = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "stencil/unended")
     here, path, given = os.getcwd(), os.path.abspath(script), os.environ.get("STENCIL_CLUSTER")
     _file = folder / f"{_digest(here, path, given)}-{_digest(sys.argv[1:])}-{_digest(here, given)}"
+    _command = _digest(here, sys.argv, given)
     with suppress(OSError):
         _script[:] = path, _digest(Path(path).read_bytes())
     for _, job in _own_notes(_file):
@@ -62,7 +65,7 @@ def _own_notes(file: Path) -> Iterator[tuple[Path, tuple[str, str]]]:
     """They include those of this folder's scripts that are gone, or of which this one is a copy."""
     key, _, place = file.name.split("-")
     for note in file.parent.glob("*"):
-        if not ((is_own := key in note.name) or place in note.name):
+        if not ((is_own := key in note.name or note.name == _command) or place in note.name):
             continue
         _native.private_folder(file.parent)
         with suppress(OSError, ValueError):
