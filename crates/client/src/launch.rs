@@ -130,6 +130,11 @@ impl Launch {
         self.reductions.push(reduce);
         self
     }
+
+    /// Lets tasks contribute to a vector, whose `bins` are consecutive reductions.
+    pub fn reduce_to_bins(self, reduce: Reduce, bins: usize) -> Self {
+        std::iter::repeat_n(reduce, bins).fold(self, Self::reduce)
+    }
 }
 
 impl Param {
