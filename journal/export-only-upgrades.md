@@ -41,7 +41,6 @@ The aim was 1,400 lines, and it was missed by more than half.
 | Derived `Debug`, `Display`, `From`, `Default` and read-only fields | -106 |
 | Several ids in one call of their macro | -44 |
 | One method for what a cluster says at a job's opening | -32 |
-| A dead method | -3 |
 
 The wrong guess was that so large a tree holds much dead or repeated code.
 

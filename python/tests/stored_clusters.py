@@ -11,7 +11,7 @@ from support import HERE
 
 @contextmanager
 def unpacked(name: str, home: Path) -> Iterator[Path]:
-    """Unpacks one into `home`. All its copies have the same addresses, so their users take turns."""
+    """Unpacks one into `home`. Its copies have the same addresses, so their users take turns."""
     lock = Path(f"/tmp/stencil-stored-{name.replace('/', '-')}.lock")
     with open(lock, "r" if lock.exists() else "a") as turn:
         fcntl.flock(turn, fcntl.LOCK_EX)

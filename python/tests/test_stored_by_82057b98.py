@@ -1,6 +1,7 @@
-"""The cluster, export and outputs of commit 82057b98 open whole. `clusters/spread/make.py` made them.
+"""The cluster, export and outputs of commit 82057b98 open whole.
 
-The job ran on three of four machines. It was exported after step 15, saved after 35, and cut off at 45.
+`clusters/spread/make.py` made them. The job ran on three of four machines. It was exported after
+step 15, saved after 35, and cut off at 45.
 """
 
 import shutil

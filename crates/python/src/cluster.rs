@@ -110,6 +110,10 @@ impl Cluster {
         Ok(Job::new(&name, blocking(|| self.cluster.open(spec))?))
     }
 
+    fn cancel(&self, name: &str) -> PyResult<()> {
+        blocking(|| self.cluster.cancel(name, Key::Fresh))
+    }
+
     fn cancel_own(&self, job: &Job) -> PyResult<()> {
         job.claim().map_or(Ok(()), |claim| blocking(|| self.cluster.cancel_own(claim)))
     }
