@@ -349,7 +349,7 @@ impl Balancer {
     fn pays(&self, gain: f64, stall: Stall, lasts_ms: f64, span: &Span, now: &Situation) -> bool {
         let left_ms = now.iterations_left.map(|left| left as f64 * span.recent.period_ms());
         let saved_ms = gain * lasts_ms.min(left_ms.unwrap_or(lasts_ms));
-        gain > GAIN_MIN.max(self.harm / 2.0) + self.placed.history.wander()
+        gain > GAIN_MIN.max(self.harm / 2.0) + self.placed.history.wander
             && saved_ms > PAYBACK * stall.ms
     }
 }

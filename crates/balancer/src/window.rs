@@ -137,21 +137,18 @@ impl Span {
 /// The windows since the placement last changed. Two of one level are merged into one of the next,
 /// as in a binary counter. So every time scale is examined, a large imbalance is seen within two
 /// windows, and a small one once enough windows have averaged the noise away.
+#[readonly::make]
 #[derive(Default)]
 pub(crate) struct History {
     /// The oldest and longest first.
     windows: Vec<Window>,
-    wander: f64,
+    /// The share by which the time of an iteration typically changes from one second to the next.
+    pub wander: f64,
     /// The latest windows, for as far back as all are lopsided, and their number.
     lopsided: Option<(Window, u64)>,
 }
 
 impl History {
-    /// The share by which the time of an iteration typically changes from one second to the next.
-    pub fn wander(&self) -> f64 {
-        self.wander
-    }
-
     /// Whether the latest windows are lopsided, but do not make a span yet.
     pub fn is_turning_lopsided(&self) -> bool {
         self.lopsided

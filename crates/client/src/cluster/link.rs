@@ -193,8 +193,8 @@ impl Link {
         let mut session = self.session.lock();
         change(&mut session);
         self.monitor.update(|progress| {
-            progress.iterations = session.iterations();
-            progress.cores = session.cores();
+            progress.iterations = session.iterations;
+            progress.cores = session.cores;
             progress.ended |= session.end().is_some();
         });
         if session.owes_receipt() {

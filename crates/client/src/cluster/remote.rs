@@ -245,7 +245,7 @@ impl Backend for Remote {
     fn tiling_basis(&mut self) -> Result<TilingBasis> {
         match self.opened.auto_tiles.clone() {
             Some(tiles) => Ok(TilingBasis::Recorded(tiles)),
-            None => self.wait_for(|session| session.resources()).map(TilingBasis::Resources),
+            None => self.wait_for(|session| session.resources).map(TilingBasis::Resources),
         }
     }
 
@@ -255,7 +255,7 @@ impl Backend for Remote {
 
     fn traffic(&mut self) -> Result<Traffic> {
         self.link.session.lock().count();
-        self.wait_for(|session| session.traffic())
+        self.wait_for(|session| session.traffic)
     }
 
     fn opened(&self) -> Option<&Opened> {

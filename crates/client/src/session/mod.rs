@@ -61,6 +61,7 @@ pub enum End {
 /// Call [`Self::on_opened`] each time a leader answers `Open`, and pass what follows on that
 /// connection to [`Self::on_message`]. After those, and after each of the driver's calls, send
 /// whatever [`Self::poll`] yields. Messages lost with a connection are yielded again on the next.
+#[readonly::make]
 #[derive(Debug, Default)]
 pub struct Session {
     stream: Stream,
@@ -98,9 +99,15 @@ pub struct Session {
     steady_attempt: Option<Attempt>,
     /// The first value that the leader has yet to send.
     next_value: ValueId,
-    iterations: Iteration,
-    cores: u32,
-    resources: Option<Resources>,
+    /// How many iterations are committed. It never falls, whatever a new leader says first.
+    #[readonly]
+    pub iterations: Iteration,
+    /// The worker cores that the job holds.
+    #[readonly]
+    pub cores: u32,
+    /// What the job runs on, once it has started.
+    #[readonly]
+    pub resources: Option<Resources>,
     /// What had happened when this driver first opened the job.
     past: Option<Arc<Past>>,
     /// The comparison with the job's record, until the driver has caught up.
@@ -110,7 +117,9 @@ pub struct Session {
     /// Whether the job has finished. The session goes on until the driver has caught up.
     has_job_finished: bool,
     is_counting: bool,
-    traffic: Option<Traffic>,
+    /// The answer to the last [`Self::count`].
+    #[readonly]
+    pub traffic: Option<Traffic>,
     failure: Option<String>,
     end: Option<End>,
     /// What has gone out on the current connection, if there is one.
@@ -318,11 +327,6 @@ impl Session {
         self.sent.iter_mut().for_each(|sent| sent.count = false);
     }
 
-    /// The answer to the last [`Self::count`].
-    pub fn traffic(&self) -> Option<Traffic> {
-        self.traffic
-    }
-
     /// Asks to fail the job. No more statements are sent.
     pub fn fail(&mut self, reason: String) {
         self.failure.get_or_insert(reason);
@@ -496,21 +500,6 @@ impl Session {
     /// How many statements wait to be sent.
     pub fn unsent(&self) -> u64 {
         self.stream.unsent()
-    }
-
-    /// How many iterations are committed. It never falls, whatever a new leader says first.
-    pub fn iterations(&self) -> Iteration {
-        self.iterations
-    }
-
-    /// The worker cores that the job holds.
-    pub fn cores(&self) -> u32 {
-        self.cores
-    }
-
-    /// What the job runs on, once it has started.
-    pub fn resources(&self) -> Option<Resources> {
-        self.resources
     }
 
     /// Why the session is over, if it is.

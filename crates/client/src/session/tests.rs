@@ -109,7 +109,7 @@ fn progress_never_falls_and_a_changed_value_is_not_believed() {
     let mut session = opened(5);
     hear(&mut session, 5, 3, 0, &[10, 11, 12]);
     hear(&mut session, 0, 1, 2, &[12, 13]);
-    assert_eq!((session.iterations(), session.end()), (Iteration(3), None));
+    assert_eq!((session.iterations, session.end()), (Iteration(3), None));
     assert_eq!(session.value(ValueId(3)), Some(13_u64.into()));
 
     hear(&mut session, 5, 5, 3, &[99, 14]);
