@@ -38,7 +38,7 @@ The aim was 1,400 lines, and it was missed by more than half.
 |---|---|
 | Going on across an upgrade, less the refusal that replaces it | -208 |
 | MPI calls pass their tuples whole, and the members are named once | -147 |
-| Derived `Debug`, `Display`, `From`, `Default` and read-only fields | -106 |
+| Derived `Debug`, `Display`, `From`, `Default` and read-only fields | -115 |
 | Several ids in one call of their macro | -44 |
 | One method for what a cluster says at a job's opening | -32 |
 
