@@ -154,7 +154,6 @@ SNAPSHOTS = """u += step
             save(new(f"{format}{step}.nc", f"NETCDF3_{format}"), """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NetCDF-3 snapshots")
 def test_netcdf_3_snapshots_are_made_again(run: Run, cluster: Cluster, tmp_path: Path) -> None:
     kernel = f"{NETCDF}{SNAPSHOTS}step)"
     assert go_beyond_export(run, cluster, tmp_path, kernel, "pass") == run(kernel)[0]

@@ -40,23 +40,15 @@ static bool appends_text(const struct open_statement *it) {
     return is_text && (is_at_end || says(it->access, access_length, "append"));
 }
 
-DECLARE(void *, dlopen, const char *, int);
-
-// A process may have many copies of the run-time library, so this finds the caller's own.
 REPLACE(void, _gfortran_st_open, struct open_statement *statement) {
-    Dl_info place;
-    void *caller = NULL;
-    if (dladdr(__builtin_return_address(0), &place))
-        caller = ORIGINAL(dlopen)(place.dli_fname, RTLD_LAZY | RTLD_NOLOAD);
-    void *found = caller ? dlsym(caller, "_gfortran_st_open") : NULL;
-    void *scope = found && found != (void *)replaced__gfortran_st_open ? caller : RTLD_NEXT;
+    void *scope =
+        scope_of(__builtin_return_address(0), "_gfortran_st_open", replaced__gfortran_st_open);
     void (*original)(struct open_statement *) = dlsym(scope, "_gfortran_st_open");
     if (observer_address()) {
         void *flush = dlvsym(scope, "_gfortran_flush_i4", "GFORTRAN_8");
         fortran_opening =
             (struct fortran_opening){flush, flush && appends_text(statement), &statement->unit};
     }
-    if (caller) dlclose(caller);
     original(statement);
     fortran_opening = (struct fortran_opening){0};
 }

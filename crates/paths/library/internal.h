@@ -148,6 +148,10 @@ void set_stream(struct descriptor *it, FILE *stream);
 
 // opening.c
 
+// Where `dlsym` finds the function that `replacement` hides from the code at `caller`. A process may
+// have many copies of one library.
+void *scope_of(void *caller, const char *name, void *replacement);
+
 // Asks about an opening with these flags, and gives the state that its descriptor will have.
 bool note_opening(int folder, const char **path, int flags, struct path *room, enum state *state);
 int open_noted(int folder, const char *path, int flags, mode_t mode);

@@ -8,6 +8,30 @@ DECLARE(int, openat, int, const char *, int, ...);
 DECLARE(FILE *, fopen, const char *, const char *);
 DECLARE(FILE *, freopen, const char *, const char *, FILE *);
 DECLARE(int, mkostemps, char *, int, int);
+DECLARE(void *, dlopen, const char *, int);
+
+void *scope_of(void *caller, const char *name, void *replacement) {
+    Dl_info place;
+    void *library = NULL;
+    if (dladdr(caller, &place)) library = ORIGINAL(dlopen)(place.dli_fname, RTLD_LAZY | RTLD_NOLOAD);
+    void *found = library ? dlsym(library, name) : NULL;
+    // The handle stays valid, since the library is in the middle of a call.
+    if (library) dlclose(library);
+    return found && found != replacement ? library : RTLD_NEXT;
+}
+
+static __thread bool is_asking_for_format;
+
+// NetCDF asks HDF5 this even of a file that it will empty. The caller gets none of the contents.
+REPLACE(int, H5Fis_accessible, const char *path, int64_t options) {
+    const char *name = "H5Fis_accessible";
+    void *scope = scope_of(__builtin_return_address(0), name, replaced_H5Fis_accessible);
+    int (*original)(const char *, int64_t) = dlsym(scope, name);
+    is_asking_for_format = true;
+    int answer = original ? original(path, options) : -1;
+    is_asking_for_format = false;
+    return answer;
+}
 
 bool note_opening(int folder, const char **path, int flags, struct path *room, enum state *state) {
     const char *given = *path;
@@ -15,7 +39,7 @@ bool note_opening(int folder, const char **path, int flags, struct path *room, e
     bool creates = flags & O_CREAT, is_exclusive = creates && flags & O_EXCL;
     *state = UNTRACKED;
     if (!observer_address() || !given) return true;
-    if (flags & (O_PATH | O_DIRECTORY)) return note(LOOK, folder, path, room);
+    if (flags & (O_PATH | O_DIRECTORY) || is_asking_for_format) return note(LOOK, folder, path, room);
     if (mode == O_RDONLY && !(flags & (O_CREAT | O_TRUNC))) return note(READ, folder, path, room);
 
     enum kind kind = flags & O_TRUNC || is_exclusive ? EMPTY : flags & O_APPEND ? APPEND : UPDATE;
