@@ -60,7 +60,9 @@ pub enum Effect {
     Rename(PathAt, PathAt),
     SetMode(PathAt),
     /// It describes a file, at the address in this argument.
-    Status(usize),
+    Status(Option<PathAt>, usize),
+    /// It tells in another way whether there is one.
+    Look(PathAt),
     /// It closes or replaces this descriptor, and is trapped only if that is the library's.
     Close(usize),
     Map,
@@ -68,6 +70,18 @@ pub enum Effect {
     Signals,
     /// It cannot be undone. This says what it does.
     Refused(&'static str),
+}
+
+impl Effect {
+    fn paths(self) -> [Option<PathAt>; 2] {
+        match self {
+            Open(at, _) | MakeFolder(at) | MakeLink(at) | Remove(at, _) => [Some(at), None],
+            SetMode(at) | Look(at) | Status(Some(at), _) => [Some(at), None],
+            Rename(old, new) => [Some(old), Some(new)],
+            Truncate => [Some(Plain(0)), None],
+            _ => [None; 2],
+        }
+    }
 }
 
 macro_rules! table {
@@ -101,9 +115,12 @@ pub const WATCHED: &[(c_long, &str, Effect)] = table! {
     SYS_renameat SYS_renameat2 => Rename(Relative(1), Relative(3)),
     SYS_chmod => SetMode(Plain(0)),
     SYS_fchmodat SYS_fchmodat2 => SetMode(Relative(1)),
-    SYS_stat SYS_lstat SYS_fstat => Status(1),
-    SYS_newfstatat => Status(2),
-    SYS_statx => Status(4),
+    SYS_fstat => Status(None, 1),
+    SYS_stat SYS_lstat => Status(Some(Plain(0)), 1),
+    SYS_newfstatat => Status(Some(Relative(1)), 2),
+    SYS_statx => Status(Some(Relative(1)), 4),
+    SYS_access SYS_readlink SYS_chdir => Look(Plain(0)),
+    SYS_faccessat SYS_faccessat2 SYS_readlinkat => Look(Relative(1)),
     SYS_close => Close(0),
     SYS_dup2 SYS_dup3 => Close(1),
     SYS_exit SYS_exit_group => Exit,
@@ -135,11 +152,17 @@ pub unsafe fn make(call: Call, recorder: Option<&mut Recorder>) -> Result<isize>
     if let Some(result) = pending.on_stream(effect)? {
         return Ok(result);
     }
+    if let Some(archived) = recorder.as_ref().map(|it| &it.archived).filter(|it| !it.0.is_empty()) {
+        for at in effect.paths().into_iter().flatten() {
+            let mut ways = pending.path(at)?.into_iter().flat_map(|it| names::links_from(&it));
+            ways.try_for_each(|it| archived.check(&it, matches!(effect, Open(..))))?;
+        }
+    }
     match (effect, recorder) {
         (Refused(what), _) => bail!("an MPI rank cannot {what} (it called `{}`)", &name[4..]),
         (Close(0), _) => return Ok(-libc::EBADF as isize),
         (Close(fd), _) => bail!("an MPI rank cannot use the descriptor {}", arguments[fd] as RawFd),
-        (Status(index), _) => {
+        (Status(_, index), _) => {
             let result = pending.finish();
             if result == 0 {
                 // SAFETY: the call has succeeded.
@@ -172,18 +195,10 @@ pub unsafe fn make(call: Call, recorder: Option<&mut Recorder>) -> Result<isize>
                 recorder.store().check_gate()?;
             }
         }
-        (
-            Open(at, _)
-            | MakeFolder(at)
-            | MakeLink(at)
-            | Remove(at, _)
-            | Rename(at, _)
-            | SetMode(at),
-            Some(recorder),
-        ) => {
+        (Look(_), _) => {}
+        (_, Some(recorder)) if let [Some(at), _] = effect.paths() => {
             return pending.make_with_path(effect, at, recorder);
         }
-        (Truncate, Some(recorder)) => return pending.make_with_path(effect, Plain(0), recorder),
         _ => {}
     }
     Ok(pending.finish())

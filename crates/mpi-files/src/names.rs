@@ -213,6 +213,11 @@ fn ends_with(path: &Path, ending: &str) -> bool {
 
 /// Where a path leads, even if nothing is there yet.
 fn follow_links(path: &Path) -> PathBuf {
+    links_from(path).last().unwrap_or_default()
+}
+
+/// The resolved `path`, and each to which it leads.
+pub fn links_from(path: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     let next = |it: &PathBuf| Some(resolve(&it.with_file_name(it.read_link().ok()?)));
-    std::iter::successors(Some(resolve(path)), next).take(LINKS_MAX + 1).last().unwrap_or_default()
+    std::iter::successors(Some(resolve(path)), next).take(LINKS_MAX + 1)
 }

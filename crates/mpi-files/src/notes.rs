@@ -8,6 +8,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use stencil_model::files::Version;
 
+use crate::archived::Archived;
 use crate::store::{self, Original, entries, read_note};
 
 /// What is known of a file that a period has kept.
@@ -40,6 +41,7 @@ pub struct Notes {
     /// The [turns](crate::inputs::turns) on the ways to inputs.
     pub turns: BTreeMap<PathBuf, Version>,
     pub files: Histories,
+    pub archived: Archived,
 }
 
 impl Notes {

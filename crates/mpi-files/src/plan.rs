@@ -1,5 +1,6 @@
 //! Finds out whether a rollback or a resume can succeed, and changes nothing.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -8,6 +9,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result, ensure};
 use stencil_model::files::Version;
 
+use crate::archived::CHECKED;
 use crate::exports::generation_of;
 use crate::notes::{History, Notes};
 use crate::outputs::{self, Outputs};
@@ -190,6 +192,12 @@ impl<'a> Resume<'a> {
                 (Ok(()), Some(_)) => foreign.push(format!("`{}` has changed", path.display())),
             }
         }
+        let held = entries(&self.due[0].folder(&self.store.root), "held")?.into_iter();
+        let held = held.flat_map(|it| read_note(&it.1).transpose());
+        let held = held.collect::<Result<Vec<(PathBuf, Version)>>>()?;
+        let used = notes.names.keys().chain(notes.inputs.keys()).chain(held.iter().map(|it| &it.0));
+        let needed = BTreeSet::from_iter(used.flat_map(|it| it.ancestors()).map(Path::to_owned));
+        let may_be_gone = is_there(&self.store.root.join(CHECKED));
         for (path, listed) in self.exported.iter() {
             let will_be_right = match notes.names.get(path) {
                 Some((_, Original::File(_))) => true,
@@ -201,6 +209,8 @@ impl<'a> Resume<'a> {
                 continue;
             } else if listed.contains(&outputs::version(path)) {
                 notes.names.remove(path);
+            } else if may_be_gone && !is_there(path) && !needed.contains(path) {
+                notes.archived.0.insert(path.into());
             } else {
                 faults.push(path.into());
             }
@@ -212,11 +222,8 @@ impl<'a> Resume<'a> {
              files away, or put the job's back with their times, and resume again",
             outputs::join(foreign)
         );
-        for (_, place) in entries(&self.due[0].folder(&self.store.root), "held")? {
-            let held = read_note(&place)?.filter(|it| !notes.names.contains_key(&it.0));
-            held.map_or(Ok(()), |(path, version)| inputs::check(&path, version))?;
-        }
-        Ok(())
+        let mut kept = held.iter().filter(|it| !notes.names.contains_key(&it.0));
+        kept.try_for_each(|(path, version)| inputs::check(path, *version))
     }
 
     /// A program that was linked before ranks noted checksums leaves only the time to go by.

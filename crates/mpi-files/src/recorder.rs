@@ -7,11 +7,13 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
 use stencil_model::files::Version;
 use stencil_paths::{Versions, is_exempt};
 
+use crate::archived::{Archived, CHECKED};
 use crate::descriptors::link_to;
 use crate::folder_locks::POLL;
 use crate::inputs;
@@ -62,6 +64,7 @@ pub struct Recorder {
     held: Vec<(PathBuf, Version)>,
     /// The first epoch of the period that began then.
     saved_period: u64,
+    pub(crate) archived: Archived,
 }
 
 impl Recorder {
@@ -81,6 +84,7 @@ impl Recorder {
             changed: BTreeSet::new(),
             held: Vec::new(),
             saved_period: 0,
+            archived: Archived::default(),
         })
     }
 
@@ -136,6 +140,7 @@ impl Recorder {
                 Outputs::survey(std::mem::take(&mut self.changed), (epoch, open_files.is_some()));
             outputs.write(&folder.join(format!("outputs-{}", self.rank)))?;
             sync(&folder)?;
+            self.store.note(&self.store.root.join(CHECKED), &self.store.root, ())?;
         }
         if open_files.is_some() {
             self.remember_hashes(epoch)?;
@@ -161,10 +166,10 @@ impl Recorder {
         Ok(())
     }
 
-    /// Lets a resume check the open inputs before it undoes anything.
+    /// Lets a resume check the open files before it undoes anything.
     fn note_held(&self, period: Period) -> Result<()> {
         let folder = period.folder(&self.store.root);
-        for (path, version) in self.held.iter().filter(|it| !matches!(it.1, Version::File { .. })) {
+        for (path, version) in &self.held {
             self.store.note(&store::place_of_note(&folder, "held", path), path, version)?;
         }
         Ok(())
@@ -179,6 +184,8 @@ impl Recorder {
             latest.epoch >= self.saved_period,
             "the ranks' files have been put back to an earlier checkpoint"
         );
+        self.archived = Archived::read(&store)?;
+        crate::HAS_ARCHIVED.store(!self.archived.0.is_empty(), Relaxed);
         (self.store, self.versions) = (store, Versions::default());
         (self.progress, self.is_current) = (None, false);
         self.held.iter().try_for_each(|(path, version)| inputs::check(path, *version))?;

@@ -21,7 +21,8 @@ const SIGSYS_BIT: u64 = 1 << (libc::SIGSYS - 1);
 static JUST_BLOCKED: AtomicU64 = AtomicU64::new(0);
 
 pub fn install(own_fds: Range<RawFd>) -> Result<()> {
-    let sees_status_calls = !crate::identities::are_all_real();
+    let sees_status_calls =
+        !crate::identities::are_all_real() || crate::HAS_ARCHIVED.load(Ordering::Relaxed);
     crate::SEES_STATUS_CALLS.store(sees_status_calls, Ordering::Relaxed);
     let mut code = filter(own_fds, sees_status_calls);
     let program = libc::sock_fprog { len: code.len() as u16, filter: code.as_mut_ptr() };
@@ -60,7 +61,7 @@ fn filter(own_fds: Range<RawFd>, sees_status_calls: bool) -> Vec<libc::sock_filt
         let mut tests = Vec::new();
         match effect {
             Effect::Write(fd, _) => tests.extend(allow_own(*fd)),
-            Effect::Status(_) if !sees_status_calls => continue,
+            Effect::Status(..) | Effect::Look(_) if !sees_status_calls => continue,
             Effect::Close(fd) => {
                 let (is_above, is_beyond) = (skip(BPF_JGE, first, 0, 1), skip(BPF_JGE, end, 0, 1));
                 tests.extend([load(argument(*fd)), is_above, is_beyond, allow]);

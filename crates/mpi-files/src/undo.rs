@@ -20,7 +20,7 @@ use crate::{exports, inputs, merging, renumbering};
 
 /// Starts an attempt: fences the earlier ones, and undoes what their ranks did from `epoch` on. No rank
 /// of the attempt may run before it returns. A replay fails if a file that they read meanwhile has
-/// changed, and a resume if one that they had written by then has. Neither has then undone anything.
+/// changed, and a resume if one that they had written by then has, or is gone and needed. Neither has then undone anything.
 pub fn roll_back(working_directory: &Path, job: u64, attempt: u64, epoch: u64) -> Result<()> {
     let store = Store::find(working_directory, job, attempt)?;
     plan::check_unfenced(&store, epoch)?;
@@ -35,6 +35,7 @@ pub fn roll_back(working_directory: &Path, job: u64, attempt: u64, epoch: u64) -
     let (notes, first) = (plan::plan(&store, &periods)?, periods.due[0].epoch);
     if plan::is_resume(&store, &periods) {
         exports::note_resume(&store, first)?;
+        notes.archived.write(&store)?;
     }
     exports::note_rollback(&store, epoch)?;
     Undo { store: &store, files: notes.files }.put_back(&notes.names)?;
