@@ -156,19 +156,7 @@ def test_nor_does_the_script_archive_one(cluster: Cluster, copy: str, code: int)
     assert [np.load(f"year{year}.npy") for year in (1, 2)] == [1, 2]
 
 
-@pytest.mark.parametrize(
-    "how",
-    [
-        "shutil.copy",
-        "os.replace",
-        pytest.param(
-            "go(lambda u: None, 0); shutil.copy",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="Archive between later jobs"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("how", ["shutil.copy", "os.replace", "go(lambda u: None, 0); shutil.copy"])
 def test_nor_one_that_a_job_with_no_record_has_written(cluster: Cluster, how: str) -> None:
     first = f"go(put, 7); {how}(here + '/last.npy', here + '/first.npy')"
     script = (SHARING % ("", "")).replace("go(lambda u: None, 0)", first).replace("(work,", "(put,")
@@ -176,6 +164,29 @@ def test_nor_one_that_a_job_with_no_record_has_written(cluster: Cluster, how: st
     Path("model.py").write_text(script.replace("def look", put))
     cluster.run("wait", submit(cluster), code=1)
     assert np.load("first.npy") == 7
+
+
+LOGS = "def note(u): print(u[0], file=(f := open(f'{here}/log', 'a'))), f.close()\ndef look"
+
+
+def test_nor_a_later_jobs_log(cluster: Cluster) -> None:
+    first = "go(note, 7); os.replace(here + '/log', here + '/first')"
+    script = (SHARING % ("", "")).replace("go(lambda u: None, 0)", first)
+    Path("model.py").write_text(script.replace("(work,", "(note,").replace("def look", LOGS))
+    cluster.run("wait", submit(cluster), code=1)
+    assert Path("first").read_text() == "7.0\n"
+
+
+def test_but_it_archives_what_a_job_has_written_again_or_left_alone(cluster: Cluster) -> None:
+    put = "def put(u): np.save(f'{here}/last.npy', u[0])\n" + LOGS
+    first = "go(lambda u: (put(u), note(u))[0], 7)"
+    archive = "go(look, 0); shutil.copy(here + '/last.npy', f'{here}/year{year}.npy')"
+    script = SHARING % ("seen.append(open(here + '/log').read().strip())", archive)
+    script = script.replace("go(lambda u: None, 0)", first).replace("(work,", "(put,")
+    Path("model.py").write_text(script.replace("def look", put))
+    cluster.run("wait", name := submit(cluster))
+    assert "seen 7.0 7.0" in cluster.run("logs", name)[0]
+    assert [np.load(f"year{year}.npy") for year in (1, 2)] == [1, 2]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Files between later jobs")

@@ -343,13 +343,13 @@ def test_the_drivers_file_among_too_many_results_is_none(
 
 
 @with_state
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Draft among many results")
 def test_nor_is_a_draft_that_the_set_up_has_just_made(
     run: Run, cluster: Cluster, tmp_path: Path
 ) -> None:
     parts = {
         "set_up": "(out := Path(*['o' * 250] * 12)).mkdir(parents=True, exist_ok=True)",
-        "declared": "(draft := out / os.urandom(4).hex()).touch(); draft.replace(out / 'grid')",
+        "declared": "(draft := out / os.urandom(4).hex()).touch(); draft.write_text('a'); "
+        "draft.replace(out / 'grid')",
         "kernel": "step or [(out / str(it)).touch() for it in range(400)]",
         "answer": "0",
     }

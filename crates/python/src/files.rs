@@ -162,8 +162,8 @@ struct Uses {
     before_job: Vec<Arc<FileWatch>>,
     /// Whether those jobs come after one that the script has finished.
     is_between_jobs: bool,
-    /// Then, what that one's tasks had left in their files, if an earlier run launched them.
-    left_by_last_job: BTreeMap<String, Version>,
+    /// What the tasks of its finished jobs last left in each file, if an earlier run launched them.
+    left_by_jobs: BTreeMap<String, Option<Version>>,
     /// The exported results that Python code has opened in a way that keeps their contents.
     updated_in_place: BTreeSet<String>,
     /// The logs with lines from after the export that the script has read. It may cut those back.
@@ -198,6 +198,8 @@ struct Change {
     is_lost: bool,
     /// Whether it has made or replaced that, and not only added to an older one or updated it.
     is_made: bool,
+    /// Whether nothing was there before it first did so, and no job has ended since.
+    is_new: bool,
 }
 
 impl Uses {
@@ -259,11 +261,12 @@ impl Uses {
 
     /// Whether a rerun that is between two jobs would find a later version at `path`.
     fn is_ahead_of_script(&self, path: &str) -> bool {
-        let differs =
-            |left: &Version| (TOOLS.version)(path).is_some_and(|it| !it.agrees_with(*left));
+        let differs = |left: Version| (TOOLS.version)(path).is_some_and(|it| !it.agrees_with(left));
+        // An open job's tasks may have written it again.
+        let left = self.left_by_jobs.get(path).filter(|_| self.watches().next().is_none());
         self.is_between_jobs
             && (self.before_job.iter().any(|it| it.has_written(path))
-                || self.left_by_last_job.get(path).is_some_and(differs))
+                || left.copied().flatten().is_some_and(differs))
             && exists(path)
     }
 
@@ -279,6 +282,7 @@ impl Uses {
 
     fn endangers_export(&self, path: &str, access: FileAccess) -> bool {
         self.protectors().any(|it| it.endangers_export(path, access))
+            && !self.changes.iter().any(|(it, change)| change.is_new && it == path)
     }
 
     /// It also warns, since a script that clears a folder often ignores errors.
@@ -319,14 +323,16 @@ impl Uses {
         self.early.note(path, TrailUse::Of(access));
         self.jobs.retain(|it| it.upgrade().inspect(|watch| watch.note(path, access)).is_some());
         if access >= FileAccess::Update {
-            self.left_by_last_job.remove(path);
+            self.left_by_jobs.remove(path);
             if self.recent.len() < RECENT_MAX {
                 *self.recent.entry(path.into()).or_insert(true) &= access == FileAccess::Add;
             }
             let earlier = self.changes.iter().rposition(|(it, _)| it == path);
-            let (_, mut change) =
-                earlier.and_then(|at| self.changes.remove(at)).unwrap_or_default();
+            let first = || Change { is_new: !exists(path), ..Change::default() };
+            let mut change =
+                earlier.and_then(|at| self.changes.remove(at)).map_or_else(first, |it| it.1);
             change.is_lost |= access >= FileAccess::Replace
+                && !change.is_new
                 && exists(path)
                 && !self.updated_in_place.contains(path);
             change.is_made = change.is_made || access >= FileAccess::Replace || !exists(path);
@@ -459,7 +465,6 @@ impl Files {
     pub fn add_job(&self, watch: &Arc<FileWatch>, was_protected: bool) {
         let mut uses = self.shared.lock();
         uses.jobs.push(Arc::downgrade(watch));
-        uses.left_by_last_job.clear();
         if was_protected {
             (uses.before_job, uses.has_opened_protected_job) = (Vec::new(), true);
         }
@@ -581,11 +586,11 @@ impl Files {
         Ok(())
     }
 
-    /// Call it before the process leaves its newest job, whose watch goes with it.
-    fn note_what_tasks_left(&self) {
-        let mut uses = self.shared.lock();
-        let left = uses.watches().last().map(|it| it.left_by_earlier_tasks());
-        uses.left_by_last_job = left.unwrap_or_default();
+    /// Call it before a submitted script leaves a job.
+    fn note_what_tasks_left(&self, job: &crate::job::Job) -> PyResult<()> {
+        let left = job.call(|it| Ok(it.left_by_earlier_tasks()))?;
+        self.shared.lock().left_by_jobs.extend(left);
+        Ok(())
     }
 
     /// Why the script may not make this use, if it may not.
@@ -739,7 +744,9 @@ impl Files {
     /// Keeps the next job from being refused for what was destroyed or read before now.
     fn forget_losses(&self) {
         let mut uses = self.shared.lock();
-        uses.changes.iter_mut().for_each(|(_, change)| change.is_lost = false);
+        uses.changes
+            .iter_mut()
+            .for_each(|(_, change)| (change.is_lost, change.is_new) = (false, false));
         uses.early = EarlyUses::default();
         if uses.has_opened_protected_job {
             uses.finished = None;

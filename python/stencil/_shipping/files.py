@@ -210,8 +210,6 @@ def on_leaving(name: str, error: BaseException | None) -> None:
     """Lifts the job's fence, unless what the script does next could harm a successor's files."""
     global _may_be_replaced
     _files.keep_fence(name)
-    if len(_jobs) == 1:
-        _files.note_what_tasks_left()
     if _files.may_be_replaced(name) and (error or _files.is_observed):
         if isinstance(error, OSError) and not isinstance(error, Error):
             error.add_note(f"It seems that another driver has taken over the job `{name}`")
@@ -250,6 +248,9 @@ def _clean_up() -> None:
 
 def close(job: _native.Job) -> None:
     """Notes that `job` has ended."""
+    if "STENCIL_SUBMISSION" in os.environ:
+        with suppress(Error):
+            _files.note_what_tasks_left(job)
     _jobs.pop(job, None)
     _outputs.pop(job, None)
     _files.forget_losses()

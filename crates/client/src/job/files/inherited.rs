@@ -34,11 +34,9 @@ impl Inherited {
         }
     }
 
-    /// What was left in those that this driver has not changed.
-    pub fn unchanged(&self) -> BTreeMap<String, Version> {
-        let all = self.0.lock();
-        let unchanged = all.iter().filter(|(_, it)| !matches!(it.0, Seen::Changed(_)));
-        unchanged.map(|(path, it)| (path.clone(), it.2)).collect()
+    /// What was left there, unless this driver has changed it.
+    fn unchanged(&self, path: &str) -> Option<Version> {
+        self.0.lock().get(path).filter(|it| !matches!(it.0, Seen::Changed(_))).map(|it| it.2)
     }
 
     pub fn before_use(&self, path: &str, access: FileAccess) {
@@ -67,6 +65,19 @@ impl Inherited {
 }
 
 impl Job {
+    /// The paths that tasks have changed, each with what they left if an earlier driver launched them.
+    /// A log has no such version, and counts as gone if another job has begun to add to it since.
+    pub fn left_by_earlier_tasks(&mut self) -> Vec<(String, Option<Version>)> {
+        self.learn_of_files();
+        let super::Files { known, watch, updates, .. } = &self.files;
+        let left = |path: &String| {
+            let is_gone = || !known.path(path).is_written && updates.is_taken_over(path);
+            watch.inherited.unchanged(path).or_else(|| is_gone().then_some(Version::Absent))
+        };
+        let changed = known.paths().filter(|it| known.path(it).changed.is_some());
+        changed.map(|path| (path.clone(), left(path))).collect()
+    }
+
     /// Refuses a driver that repeats an earlier one's look at a file of tasks, and finds another.
     pub(super) fn check_as_left(&mut self, path: &str, access: FileAccess) -> Result<()> {
         let is_catching_up = self.is_catching_up();

@@ -118,6 +118,13 @@ impl Updates {
         }
     }
 
+    /// Whether another job has begun to change `path` after this one did.
+    pub fn is_taken_over(&self, path: &str) -> bool {
+        let Some(Descent { stores, .. }) = &self.descent else { return false };
+        let marks = marks_of(stores.find, path).filter(|it| it.has(stores.job, false));
+        marks.is_some_and(|it| it.all.last().is_some_and(|it| it.job != stores.job))
+    }
+
     fn later(&self, marks: &FirstChanges) -> Vec<FirstChange> {
         self.descent.as_ref().map(|it| it.later(&marks.all)).unwrap_or_default()
     }

@@ -5,7 +5,6 @@ use std::ops::Bound;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use stencil_model::files::Version;
 use stencil_model::results::{ExportedResults, is_dated};
 use stencil_model::{DriverUse, folder_of};
 use stencil_protocol::client::{ResultKind, Results, folders_above};
@@ -195,11 +194,6 @@ impl FileWatch {
             || folders_above(path)
                 .chain([path])
                 .any(|it| results.get(it) == Some(&ResultKind::Tree))
-    }
-
-    /// What an earlier driver's tasks have left in the files that nothing has changed since in this job.
-    pub fn left_by_earlier_tasks(&self) -> BTreeMap<String, Version> {
-        self.inherited.unchanged()
     }
 
     /// Whether it is a result of a task that `path` exists, or that it does not.
