@@ -193,7 +193,7 @@ def test_a_resume_undoes_what_was_written_after_the_export_and_a_driver_can_be_r
     assert results(tmp_path, "")[1] == expected[1]
 
 
-def test_old_exports_are_resumed_unless_an_output_is_missing(model, own_cluster, tmp_path):
+def test_old_exports_are_resumed_unless_an_output_has_changed(model, own_cluster, tmp_path):
     words, plain = ("-n", 4, model, MODEL_STEPS, "history"), tmp_path / "plain"
     plain.mkdir()
     reference = start("mpirun", "--reference", *words, cwd=plain, stdout=DEVNULL, stderr=DEVNULL)
@@ -215,9 +215,11 @@ def test_old_exports_are_resumed_unless_an_output_is_missing(model, own_cluster,
         own_cluster.run("cancel", "job")
     resume = "mpirun", "--name", "job", "--resume-from", tmp_path / "once", *words
     (tmp_path / "log.history.0").rename(tmp_path / "aside")
-    assert "/log.history.0` is missing" in own_cluster.run(*resume, cwd=tmp_path, code=1)[1]
-    (tmp_path / "aside").rename(tmp_path / "log.history.0")
+    (tmp_path / "log.history.0").write_text("another run's")
+    assert "/log.history.0` has changed" in own_cluster.run(*resume, cwd=tmp_path, code=1)[1]
+    (tmp_path / "log.history.0").unlink()
     own_cluster.run(*resume, cwd=tmp_path)
+    (tmp_path / "aside").rename(tmp_path / "log.history.0")
     assert reference.wait() == 0
     assert results(tmp_path, "")[1] == results(plain, "")[1]
 

@@ -103,7 +103,8 @@ def test_a_job_can_be_retried_after_a_refused_resume(job):
     assert job.driver.wait(PATIENCE_S) == 128 + signal.SIGBUS
     wait_for(lambda: not job.ranks())
     (job.folder / "restart.0").rename(job.folder / "aside")
-    assert_is_refused(job, export, "/restart.0` is missing")
+    (job.folder / "restart.0").write_text("another run's")
+    assert_is_refused(job, export, "/restart.0` has changed")
     (job.folder / "aside").rename(job.folder / "restart.0")
     (job.folder / "end").unlink()
     job.cluster.run("retry", "job")

@@ -372,6 +372,7 @@ fn exported_job() -> (Job, Tree) {
         for order in [&format!("epoch {epoch}"), "add", "write new 1000000", "rename new restart"] {
             rank.ask(order).unwrap();
         }
+        ["read out/small", "read out/large"].iter().for_each(|it| drop(rank.ask(it).unwrap()));
     }
     (job, exported)
 }
