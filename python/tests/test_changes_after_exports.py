@@ -159,15 +159,29 @@ def test_netcdf_3_snapshots_are_made_again(run: Run, cluster: Cluster, tmp_path:
     assert go_beyond_export(run, cluster, tmp_path, kernel, "pass") == run(kernel)[0]
 
 
+HDF5 = """u += step
+        import h5py, xarray
+        h5py.File(f"{step}.h5", "w").close(), save(new(f"{step}.nc", "NETCDF4"), step)
+        xarray.Dataset({"u": step}).to_netcdf(f"x{step}.nc"), save(new("last.nc", "NETCDF4"), step)
+        u += load(Dataset(f"{step}.nc"))"""
+
+
+def test_and_so_are_those_in_hdf5(run: Run, cluster: Cluster, tmp_path: Path) -> None:
+    kernel = NETCDF + HDF5
+    assert go_beyond_export(run, cluster, tmp_path, kernel, "pass") == run(kernel)[0]
+
+
 @pytest.mark.parametrize(
     ("read", "write"),
     [
         ("Dataset", "new('n.nc')"),
         ("Dataset", "Dataset('n.nc', 'a', format='NETCDF3_CLASSIC')"),
         ("netcdf_file", "netcdf_file('n.nc', 'w')"),
+        ("Dataset", "new('n.nc', 'NETCDF4')"),
+        ("Dataset", "Dataset('n.nc', 'a')"),
     ],
 )
-def test_an_update_of_a_netcdf_3_file_is_not_repeated(
+def test_an_update_of_a_netcdf_file_is_not_repeated(
     run: Run, cluster: Cluster, tmp_path: Path, read: str, write: str
 ) -> None:
     kernel = NETCDF + COUNT.format(read=read, write=write)

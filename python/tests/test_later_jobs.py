@@ -189,6 +189,19 @@ def test_but_it_archives_what_a_job_has_written_again_or_left_alone(cluster: Clu
     assert [np.load(f"year{year}.npy") for year in (1, 2)] == [1, 2]
 
 
+@pytest.mark.parametrize("kind", ["NETCDF3_CLASSIC", "NETCDF4"])
+def test_a_job_that_makes_a_netcdf_file_has_updated_nothing(cluster: Cluster, kind: str) -> None:
+    dump = f"""def dump(u):
+    with netCDF4.Dataset(here + "/new.nc", "w", format="{kind}") as file:
+        file.year = u[0]
+def look"""
+    script = SHARING % ("", "os.replace(here + '/new.nc', f'{here}/year{year}.nc')")
+    script = script.replace("(work,", "(dump,").replace("def look", dump)
+    Path("model.py").write_text(f"import netCDF4{script}")
+    cluster.run("wait", submit(cluster))
+    assert [xarray.load_dataset(f"year{year}.nc").year for year in (1, 2)] == [1, 2]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Files between later jobs")
 def test_the_script_may_prepare_the_file_that_one_updates(cluster: Cluster) -> None:
     Path("model.py").write_text(SHARING % ("np.save(f'{here}/tally0.npy', 0)", ""))

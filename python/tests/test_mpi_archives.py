@@ -69,8 +69,7 @@ def test_no_rank_takes_one_for_a_file_that_never_was(job: Running) -> None:
     assert job.text("log") == "whole" and (job.folder / "year1/new").exists()
 
 
-def test_one_that_was_open_is_asked_for_at_once(job: Running) -> None:
+def test_one_that_was_open_is_needed(job: Running) -> None:
     (job.folder / "log").unlink()
     errors = resume(job, code=1)
-    assert "not as it left them" in errors and "/log` is missing" in errors
-    assert "restart" not in errors
+    assert "/log` is missing" in errors and "restart" not in errors

@@ -297,17 +297,28 @@ def test_a_result_that_no_step_rewrites_stays(run: Run, cluster: Cluster, tmp_pa
     assert (tmp_path / "latest").read_text() == "2"
 
 
+SCRATCH = {
+    "set_up": "os.path.exists('out') and shutil.rmtree('out'); os.mkdir('out')",
+    "kernel": "np.save('out/u', u + 1); u[...] = np.load('out/u.npy')",
+    "answer": "int(u.fetch()[0])",
+}
+
+
 @with_state
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Cleared scratch folder")
 def test_a_set_up_clears_its_kernels_scratch(run: Run, cluster: Cluster, tmp_path: Path) -> None:
-    parts = {
-        "set_up": "os.path.exists('out') and shutil.rmtree('out'); os.mkdir('out')",
-        "kernel": "np.save('out/u', u); u[...] = np.load('out/u.npy')",
-        "answer": "0",
-    }
-    run(parts, "die3", code=9)
+    run(SCRATCH, "die3", code=9)
     move_on(cluster, tmp_path)
-    run(parts)
+    run(SCRATCH)
+
+
+@with_state
+def test_it_goes_on_once_that_is_moved_away(run: Run, cluster: Cluster, tmp_path: Path) -> None:
+    run(SCRATCH, "die3", code=9)
+    move_on(cluster, tmp_path)
+    assert "move them away" in run(SCRATCH, code=3)[1]
+    (tmp_path / "out").rename(tmp_path / "old")
+    assert run(SCRATCH)[0] == "6"
 
 
 @with_state

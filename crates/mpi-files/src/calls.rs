@@ -152,10 +152,10 @@ pub unsafe fn make(call: Call, recorder: Option<&mut Recorder>) -> Result<isize>
     if let Some(result) = pending.on_stream(effect)? {
         return Ok(result);
     }
-    if let Some(archived) = recorder.as_ref().map(|it| &it.archived).filter(|it| !it.0.is_empty()) {
+    if let Some(it) = recorder.as_ref().filter(|it| it.archived.iter().next().is_some()) {
         for at in effect.paths().into_iter().flatten() {
             let mut ways = pending.path(at)?.into_iter().flat_map(|it| names::links_from(&it));
-            ways.try_for_each(|it| archived.check(&it, matches!(effect, Open(..))))?;
+            ways.try_for_each(|way| it.archived.check_unused(&way, matches!(effect, Open(..))))?;
         }
     }
     match (effect, recorder) {

@@ -13,7 +13,6 @@
 //! The tests need images too, so they are in `crates/mpi-image/tests`.
 #![cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
 
-mod archived;
 #[cfg(target_arch = "x86_64")]
 mod calls;
 mod descriptors;
@@ -63,8 +62,6 @@ pub use undo::roll_back;
 static RECORDER: Mutex<Option<Recorder>> = Mutex::new(None);
 /// Whether the filter traps `stat` and its like, which it does only once that is needed.
 static SEES_STATUS_CALLS: AtomicBool = AtomicBool::new(false);
-/// Whether any outputs are [archived], which is one such need.
-static HAS_ARCHIVED: AtomicBool = AtomicBool::new(false);
 
 /// The signals by which a process is usually ended from outside.
 pub const KILLS: [i32; 4] = [libc::SIGKILL, libc::SIGTERM, libc::SIGHUP, libc::SIGINT];

@@ -30,7 +30,7 @@ pub fn prune(working_directory: &Path, job: u64, attempt: u64) -> Result<()> {
             continue;
         }
         let target = kept.last().map_or(store.root.clone(), |it| it.folder(&store.root));
-        let mut outputs = Outputs::read([target.clone(), period.folder(&store.root)])?;
+        let mut outputs = Outputs::read("outputs", [target.clone(), period.folder(&store.root)])?;
         match kept.last() {
             Some(&export) => carry_names(&store, period, export)?,
             None => outputs.drop_removed(),

@@ -8,7 +8,6 @@ use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use stencil_model::files::Version;
 
-use crate::archived::Archived;
 use crate::store::{self, Original, entries, read_note};
 
 /// What is known of a file that a period has kept.
@@ -41,7 +40,8 @@ pub struct Notes {
     /// The [turns](crate::inputs::turns) on the ways to inputs.
     pub turns: BTreeMap<PathBuf, Version>,
     pub files: Histories,
-    pub archived: Archived,
+    /// The outputs that a resume does without.
+    pub archived: Vec<PathBuf>,
 }
 
 impl Notes {

@@ -14,6 +14,9 @@ use stencil_paths::stores::is_in_folder;
 pub use crate::inputs::version_of_name as version;
 use crate::store::{entries, is_there};
 
+/// A store has this entry if its ranks [notice](Outputs::check_unused) that they need an archived
+/// output. The library is linked into their program, so its version need not be the worker's.
+pub const CHECKED: &str = "checked";
 const NAMED_MAX: usize = 5;
 
 /// When a rank looked at a path: after which epoch, and whether all ranks had stopped by then.
@@ -33,11 +36,11 @@ impl Outputs {
         Self(paths.into_iter().map(look).collect())
     }
 
-    /// Joins the lists in these folders.
-    pub fn read(folders: impl IntoIterator<Item = PathBuf>) -> Result<Self> {
+    /// Joins the lists of one kind in these folders.
+    pub fn read(kind: &str, folders: impl IntoIterator<Item = PathBuf>) -> Result<Self> {
         let mut all = Self::default();
         for folder in folders {
-            for (_, place) in entries(&folder, "outputs")? {
+            for (_, place) in entries(&folder, kind)? {
                 let list: Self = postcard::from_bytes(&fs::read(&place)?)
                     .with_context(|| format!("`{}` is damaged", place.display()))?;
                 for (path, (moment, versions)) in list.0 {
@@ -71,6 +74,15 @@ impl Outputs {
 
     pub fn versions(&self, path: &Path) -> Option<&[Version]> {
         self.0.get(path.as_os_str()).map(|it| &it.1[..])
+    }
+
+    /// These are archived. Fails if a rank would miss one at this resolved path, or in listing it.
+    pub fn check_unused(&self, path: &Path, is_opened: bool) -> Result<()> {
+        let later = self.0.range(path.join("").into_os_string()..).map(|it| Path::new(it.0));
+        let mut inside = later.take_while(|it| is_opened && it.starts_with(path));
+        let above = path.ancestors().filter(|it| self.versions(it).is_some()).last();
+        let gone = above.or_else(|| inside.find(|it| it.parent() == Some(path)));
+        refuse(Vec::from_iter(gone.map(Path::to_owned)))
     }
 }
 

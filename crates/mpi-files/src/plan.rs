@@ -9,10 +9,9 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result, ensure};
 use stencil_model::files::Version;
 
-use crate::archived::CHECKED;
 use crate::exports::generation_of;
 use crate::notes::{History, Notes};
-use crate::outputs::{self, Outputs};
+use crate::outputs::{self, CHECKED, Outputs};
 use crate::store::{
     self, BLOCK_BYTES, KeptFile, Original, Period, Periods, Store, entries, is_there, read_note,
 };
@@ -172,10 +171,11 @@ struct Resume<'a> {
 impl<'a> Resume<'a> {
     fn new(store: &'a Store, Periods { earlier, due, .. }: &'a Periods) -> Result<Self> {
         let folder = |it: &Period| it.folder(&store.root);
-        let mut exported = Outputs::read(earlier.iter().map(folder).chain([store.root.clone()]))?;
+        let folders = earlier.iter().map(folder).chain([store.root.clone()]);
+        let mut exported = Outputs::read("outputs", folders)?;
         exported.drop_removed();
-        let later = due.iter().map(|it| Outputs::read([folder(it)])).collect::<Result<_>>()?;
-        Ok(Self { store, due, exported, later })
+        let later = due.iter().map(|it| Outputs::read("outputs", [folder(it)]));
+        Ok(Self { store, due, exported, later: later.collect::<Result<_>>()? })
     }
 
     fn check(&self, notes: &mut Notes) -> Result<()> {
@@ -210,7 +210,7 @@ impl<'a> Resume<'a> {
             } else if listed.contains(&outputs::version(path)) {
                 notes.names.remove(path);
             } else if may_be_gone && !is_there(path) && !needed.contains(path) {
-                notes.archived.0.insert(path.into());
+                notes.archived.push(path.into());
             } else {
                 faults.push(path.into());
             }

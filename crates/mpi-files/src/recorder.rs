@@ -13,12 +13,11 @@ use anyhow::{Context, Result, ensure};
 use stencil_model::files::Version;
 use stencil_paths::{Versions, is_exempt};
 
-use crate::archived::{Archived, CHECKED};
 use crate::descriptors::link_to;
 use crate::folder_locks::POLL;
 use crate::inputs;
 use crate::nameless::{self, StandIns};
-use crate::outputs::Outputs;
+use crate::outputs::{CHECKED, Outputs};
 use crate::stage::{self, Stage};
 use crate::store::{
     self, BLOCK_BYTES, KeptFile, Original, Period, Store, if_there, is_own, is_there, sync, unless,
@@ -64,7 +63,8 @@ pub struct Recorder {
     held: Vec<(PathBuf, Version)>,
     /// The first epoch of the period that began then.
     saved_period: u64,
-    pub(crate) archived: Archived,
+    /// The outputs that were gone when the job was resumed.
+    pub(crate) archived: Outputs,
 }
 
 impl Recorder {
@@ -84,7 +84,7 @@ impl Recorder {
             changed: BTreeSet::new(),
             held: Vec::new(),
             saved_period: 0,
-            archived: Archived::default(),
+            archived: Outputs::default(),
         })
     }
 
@@ -184,8 +184,8 @@ impl Recorder {
             latest.epoch >= self.saved_period,
             "the ranks' files have been put back to an earlier checkpoint"
         );
-        self.archived = Archived::read(&store)?;
-        crate::HAS_ARCHIVED.store(!self.archived.0.is_empty(), Relaxed);
+        self.archived = Outputs::read("archived", [store.root.clone()])?;
+        crate::SEES_STATUS_CALLS.store(self.archived.iter().next().is_some(), Relaxed);
         (self.store, self.versions) = (store, Versions::default());
         (self.progress, self.is_current) = (None, false);
         self.held.iter().try_for_each(|(path, version)| inputs::check(path, *version))?;

@@ -6,8 +6,8 @@
 //!     mailbox-ID-SECRET/             see `mailbox.rs`
 //!     driver                         a link to the driver's store, if that is another account's
 //!     resumed-GENERATION-EPOCH       that job began from an export of this epoch
-//!     archived-GENERATION            the outputs that were gone by then
-//!     checks-archived                the ranks would notice that they need one of those
+//!     archived                       the outputs that were gone at the last resume
+//!     checked                        the ranks would notice that they need one of those
 //!     saved-GENERATION-EPOCH         it needs no earlier epoch, but for its exports
 //!     export-SERIES-EPOCH            an export needs this epoch
 //!     outputs                        what ranks wrote before the first period that remains

@@ -21,10 +21,8 @@ const SIGSYS_BIT: u64 = 1 << (libc::SIGSYS - 1);
 static JUST_BLOCKED: AtomicU64 = AtomicU64::new(0);
 
 pub fn install(own_fds: Range<RawFd>) -> Result<()> {
-    let sees_status_calls =
-        !crate::identities::are_all_real() || crate::HAS_ARCHIVED.load(Ordering::Relaxed);
-    crate::SEES_STATUS_CALLS.store(sees_status_calls, Ordering::Relaxed);
-    let mut code = filter(own_fds, sees_status_calls);
+    crate::SEES_STATUS_CALLS.fetch_or(!crate::identities::are_all_real(), Ordering::Relaxed);
+    let mut code = filter(own_fds, crate::SEES_STATUS_CALLS.load(Ordering::Relaxed));
     let program = libc::sock_fprog { len: code.len() as u16, filter: code.as_mut_ptr() };
     // Older kernels would otherwise turn off some of the processor's speculation.
     let (operation, flags) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW);

@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use stencil_paths::stores::is_in_folder;
 
 use crate::notes::Histories;
+use crate::outputs::Outputs;
 use crate::plan::{self, cannot_put_back as why};
 use crate::stage::{self, Stage};
 use crate::store::{BLOCK_BYTES, KeptFile, Original, Store, if_there, is_own, sync, unless};
@@ -35,7 +36,9 @@ pub fn roll_back(working_directory: &Path, job: u64, attempt: u64, epoch: u64) -
     let (notes, first) = (plan::plan(&store, &periods)?, periods.due[0].epoch);
     if plan::is_resume(&store, &periods) {
         exports::note_resume(&store, first)?;
-        notes.archived.write(&store)?;
+        let archived = Outputs::survey(notes.archived, (first, true));
+        let stage = Stage::open(&store, &store.root, 0)?;
+        stage.replace(&store.root.join("archived"), |it| archived.write(it))?;
     }
     exports::note_rollback(&store, epoch)?;
     Undo { store: &store, files: notes.files }.put_back(&notes.names)?;

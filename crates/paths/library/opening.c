@@ -2,6 +2,7 @@
 #include "internal.h"
 
 #include <dlfcn.h>
+#include <link.h>
 #include <spawn.h>
 
 DECLARE(int, openat, int, const char *, int, ...);
@@ -10,27 +11,50 @@ DECLARE(FILE *, freopen, const char *, const char *, FILE *);
 DECLARE(int, mkostemps, char *, int, int);
 DECLARE(void *, dlopen, const char *, int);
 
-void *scope_of(void *caller, const char *name, void *replacement) {
-    Dl_info place;
-    void *library = NULL;
-    if (dladdr(caller, &place)) library = ORIGINAL(dlopen)(place.dli_fname, RTLD_LAZY | RTLD_NOLOAD);
+// The loaded library in `file`, if it has the function or links to it.
+static void *provider(const char *file, const char *name, void *replacement) {
+    void *library = ORIGINAL(dlopen)(file, RTLD_LAZY | RTLD_NOLOAD);
     void *found = library ? dlsym(library, name) : NULL;
-    // The handle stays valid, since the library is in the middle of a call.
+    // Whoever has loaded the library keeps the handle valid.
     if (library) dlclose(library);
-    return found && found != replacement ? library : RTLD_NEXT;
+    return found && found != replacement ? library : NULL;
 }
 
-static __thread bool is_asking_for_format;
+void *scope_of(void *caller, const char *name, void *replacement) {
+    Dl_info place;
+    struct link_map *each = NULL;
+    void *scope = dladdr(caller, &place) ? provider(place.dli_fname, name, replacement) : NULL;
+    if (scope || dlsym(RTLD_NEXT, name)) return scope ? scope : RTLD_NEXT;
+    // The call was a jump, or came from a library that relies on another to load this one.
+    dlinfo(ORIGINAL(dlopen)(NULL, RTLD_LAZY), RTLD_DI_LINKMAP, &each);
+    for (; each && !scope; each = each->l_next) scope = provider(each->l_name, name, replacement);
+    return scope ? scope : RTLD_NEXT;
+}
 
-// NetCDF asks HDF5 this even of a file that it will empty. The caller gets none of the contents.
-REPLACE(int, H5Fis_accessible, const char *path, int64_t options) {
-    const char *name = "H5Fis_accessible";
-    void *scope = scope_of(__builtin_return_address(0), name, replaced_H5Fis_accessible);
-    int (*original)(const char *, int64_t) = dlsym(scope, name);
-    is_asking_for_format = true;
-    int answer = original ? original(path, options) : -1;
-    is_asking_for_format = false;
-    return answer;
+// Whether this thread is in a function that replaces a file, whatever is there. NetCDF and HDF5 first
+// open the old one, but give their caller nothing of it. That is no read, and makes no update.
+static __thread bool is_replacing;
+
+// Both libraries have this flag for a call that fails if the file exists.
+enum { EXCLUSIVE = 4 };
+
+#define CREATE(name, path, flags, ...)                                               \
+    ({                                                                               \
+        void *scope = scope_of(__builtin_return_address(0), #name, replaced_##name); \
+        __typeof__(&replaced_##name) original = dlsym(scope, #name);                 \
+        bool was_replacing = is_replacing;                                           \
+        is_replacing = !(flags & EXCLUSIVE);                                         \
+        int64_t result = original ? original(path, flags, __VA_ARGS__) : -1;         \
+        is_replacing = was_replacing;                                                \
+        result;                                                                      \
+    })
+
+REPLACE(int, nc_create, const char *path, int flags, int *id) {
+    return CREATE(nc_create, path, flags, id);
+}
+
+REPLACE(int64_t, H5Fcreate, const char *path, unsigned flags, int64_t creation, int64_t access) {
+    return CREATE(H5Fcreate, path, flags, creation, access);
 }
 
 bool note_opening(int folder, const char **path, int flags, struct path *room, enum state *state) {
@@ -38,8 +62,8 @@ bool note_opening(int folder, const char **path, int flags, struct path *room, e
     int mode = flags & O_ACCMODE;
     bool creates = flags & O_CREAT, is_exclusive = creates && flags & O_EXCL;
     *state = UNTRACKED;
-    if (!observer_address() || !given) return true;
-    if (flags & (O_PATH | O_DIRECTORY) || is_asking_for_format) return note(LOOK, folder, path, room);
+    if (!observer_address() || !given || (is_replacing && !creates)) return true;
+    if (flags & (O_PATH | O_DIRECTORY)) return note(LOOK, folder, path, room);
     if (mode == O_RDONLY && !(flags & (O_CREAT | O_TRUNC))) return note(READ, folder, path, room);
 
     enum kind kind = flags & O_TRUNC || is_exclusive ? EMPTY : flags & O_APPEND ? APPEND : UPDATE;

@@ -32,5 +32,5 @@ pub use library::{
 pub use observer::{Handler, Observer};
 pub use reading::Reading;
 pub use shadow::private_place;
-pub use versions::{HASHED_BYTES_MAX, Versions, is_opened_to_replace, size_of_data};
+pub use versions::{HASHED_BYTES_MAX, Versions, size_of_data};
 pub use wire::{Access, Answer, Call, Notice};

@@ -102,15 +102,6 @@ fn clock_tick(status: &Metadata) -> Duration {
     Duration::from_millis(if status.ctime_nsec() == 0 { 2000 } else { 20 })
 }
 
-/// Whether the library of this file's format opens it for reading even to make it anew. HDF5 does,
-/// so a task that seems to have read such a file and changed it may only have replaced it.
-pub fn is_opened_to_replace(path: &Path) -> bool {
-    let (was_paused, mut start) = (crate::library::set_paused(true), [0; 8]);
-    let read = path.is_file().then(|| fs::File::open(path)?.read_exact(&mut start));
-    crate::library::set_paused(was_paused);
-    read.is_some_and(|it| it.is_ok()) && start == *b"\x89HDF\r\n\x1a\n"
-}
-
 /// The length of the file or link at `path`, or one for a folder that is not empty.
 pub fn size_of_data(path: &str) -> Option<u64> {
     let status = fs::symlink_metadata(path).ok()?;

@@ -185,8 +185,6 @@ struct Uses {
     early: EarlyUses,
     /// The folders whose next listing is no use of the script's, such as that by an import.
     excused: BTreeSet<String>,
-    /// The file that a library is about to make anew. NetCDF first reads the old one's format.
-    creating: Option<String>,
     /// Why compiled code or a program was last denied a call.
     denied: Option<String>,
 }
@@ -354,10 +352,6 @@ impl Uses {
             Access::Append | Access::MakeFolder => FileAccess::Add,
             Access::Replace => FileAccess::Replace,
         };
-        self.creating.take_if(|it| it == path && access > FileAccess::Read);
-        if self.creating.as_deref() == Some(path) && access == FileAccess::Read {
-            return Answer::Proceed;
-        }
         // To move a file is to read it.
         let is_read = call.access == Access::MoveAway && self.is_ahead_of_script(path);
         let Some(why) = self.denial(path, if is_read { FileAccess::Read } else { access }) else {
@@ -711,11 +705,7 @@ impl Files {
             "creation" => TrailUse::Creation,
             _ => TrailUse::Of(access(kind)?),
         };
-        let mut uses = self.shared.lock();
-        if how == TrailUse::Creation {
-            uses.creating = Some(path.into());
-        }
-        uses.note_for_reruns(path, how);
+        self.shared.lock().note_for_reruns(path, how);
         Ok(())
     }
 
@@ -744,9 +734,7 @@ impl Files {
     /// Keeps the next job from being refused for what was destroyed or read before now.
     fn forget_losses(&self) {
         let mut uses = self.shared.lock();
-        uses.changes
-            .iter_mut()
-            .for_each(|(_, change)| (change.is_lost, change.is_new) = (false, false));
+        uses.changes.iter_mut().for_each(|(_, it)| (it.is_lost, it.is_new) = (false, false));
         uses.early = EarlyUses::default();
         if uses.has_opened_protected_job {
             uses.finished = None;

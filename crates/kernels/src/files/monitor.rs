@@ -217,9 +217,7 @@ impl Monitor {
         // What a task makes of a later step's contents is not what it made in the exported job.
         if self.context.endangers_export(access, path)
             && !self.schema().is_none_or(is_past_set_up)
-            && (access == Access::Replace
-                && self.ledger.has_read(path)
-                && !stencil_paths::is_opened_to_replace(path)
+            && (access == Access::Replace && self.ledger.has_read(path)
                 || !self.context.set_result_aside(path)?)
         {
             self.refuse(format!(

@@ -25,7 +25,7 @@ pub fn notes(input: &[u8]) {
     _ = store.periods(5);
     _ = Notes::default().add_period(folder.path());
     std::fs::write(folder.path().join("outputs"), input).unwrap();
-    _ = Outputs::read([store.root.clone(), store.root]);
+    _ = Outputs::read("outputs", [store.root.clone(), store.root]);
 }
 
 #[test]

@@ -105,8 +105,7 @@ impl Updates {
                 Some(
                     found.was_read()
                         && !expected?.agrees_with(found)
-                        && own.is_none_or(|it| it.kind != ChangeKind::Stated || it.place > 0)
-                        && !stencil_paths::is_opened_to_replace(path.as_ref()),
+                        && own.is_none_or(|it| it.kind != ChangeKind::Stated || it.place > 0),
                 )
             }
             // A file that a task has opened to write the same bytes again counts as read.
@@ -210,7 +209,6 @@ impl Job {
             watch.exported_versions.left_at(path).is_some()
                 && marks_of(tools.marks, path)
                     .is_some_and(|it| descent.has_repeated_update(&it.all))
-                && !stencil_paths::is_opened_to_replace(path.as_ref())
         };
         let spoilt = origin.contents.description.paths_read_by_tasks().find(is_spoilt);
         let Some(path) = spoilt.map(str::to_owned) else { return Ok(()) };
