@@ -113,6 +113,13 @@ def test_what_tasks_only_write_again_is_no_obstacle(
     assert go_beyond_export(run, cluster, tmp_path, SOUND, body) == run(SOUND, body=body)[0]
 
 
+def test_nor_is_it_to_a_script_that_looks_for_other_files(
+    run: Run, cluster: Cluster, tmp_path: Path
+) -> None:
+    kernel, body = "u += step; put(f'out{step}', step)", "assert not glob.glob('STOP*')"
+    assert go_beyond_export(run, cluster, tmp_path, kernel, body) == run(kernel, body=body)[0]
+
+
 def test_a_file_that_is_only_touched_is_no_obstacle(
     run: Run, cluster: Cluster, tmp_path: Path
 ) -> None:
