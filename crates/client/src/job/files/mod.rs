@@ -362,8 +362,6 @@ impl Job {
         }
         if access == FileAccess::Read {
             self.check_not_changed_later(path)?;
-        } else if access == FileAccess::Look {
-            self.note_listing(path);
         }
         self.check_trail()?;
         // A rollback would have tasks read the path again, or put it back and write it again.

@@ -39,8 +39,6 @@ pub(super) struct Updates {
     descent: Option<Descent>,
     met: BTreeSet<(String, Meeting)>,
     marked: usize,
-    /// The files that the resumed loop has listed, and that the export does not name.
-    listed: BTreeSet<String>,
     /// A file that tasks have found as the exported job went on to leave it.
     ahead: Option<String>,
 }
@@ -51,9 +49,6 @@ impl Updates {
     }
 
     pub fn on_uses(&mut self, path: &str, uses: TaskUses, watch: &FileWatch) {
-        if uses.is_written && uses.changed_by_driver == 0 && self.listed.remove(path) {
-            self.ahead = Some(path.into());
-        }
         let meeting = match (uses.updated_from, uses.changed, uses.version) {
             // The controllers compare it with the export's version.
             _ if watch.exported.names(path) => return,
@@ -183,18 +178,6 @@ impl Job {
     pub(super) fn check_updates(&mut self) -> Result<()> {
         let Some(path) = self.files.updates.ahead.take() else { return Ok(()) };
         self.fail_over_files(format!("tasks have updated or looked at `{path}`, {REMEDY}"))
-    }
-
-    /// Notes what the script is about to list. If a task then writes one of those, it was a later one.
-    pub(super) fn note_listing(&mut self, folder: &str) {
-        if self.origin().is_some() && !self.is_before_exported_loop() {
-            let super::Files { updates, known, watch, .. } = &mut self.files;
-            let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
-            let paths = entries.map(|it| it.path().to_string_lossy().into_owned());
-            updates.listed.extend(paths.filter(|it| {
-                watch.exported_versions.left_at(it).is_none() && known.path(it).changed.is_none()
-            }));
-        }
     }
 
     /// The same for a file that the script is about to read.
