@@ -27,8 +27,8 @@ The first period notes no checksums, since no export needs them, and appending t
 
 ## What cannot be mended
 
-An export holds no outputs, and a model may read any file that it has written. So with an earlier output gone, no resume can be known to be right,
-and it is refused. Likewise a resume that succeeds writes the later files anew, and the later exports need the old ones under the same names.
+An export holds no outputs, and a model may read any file that it has written. So with an earlier output gone, no resume can be known to be right beforehand,
+and [the ranks must check as they go](bugs/mpi-resume-needs-every-output.md). A resume that succeeds writes the later files anew, and the later exports need the old ones under the same names.
 
 ## A wrong guess
 

@@ -17,4 +17,4 @@ That served the script above. A second tester (a model) then showed that the pre
 
 To be right, the driver, its programs and the set-up's tasks would all need a view without those files. A refusal is the lesser harm.
 
-**Test.** `test_a_set_up_clears_its_kernels_scratch`, in `python/tests/test_resumed_results.py`, is expected to fail.
+**Test.** `test_a_set_up_clears_its_kernels_scratch`, in `python/tests/test_resumed_results.py`, is expected to fail. The one after it runs the remedy.

@@ -6,12 +6,14 @@
 
 **Cause.** An export only named that version.
 
-**Fix.** The machine that begins an export copies such files into it. It takes each from its place, or else from the tasks' copies for rollbacks, and checks its hash. Workers keep those copies while an export is asked for. The refusal says where the file is.
+**A fix that is held back.** It is in commit 4c9c93ad. The product was over its limit of size, and the bug is a refusal that a copy by hand avoids. So it is open.
+
+The machine that begins an export copies such files into it. It takes each from its place, or else from the tasks' copies for rollbacks, and checks its hash. Workers keep those copies while an export is asked for. The refusal says where the file is.
 
 **Not chosen.** A resume could put the files back by itself. [That has lost data before](resumed-set-up-wipes-results.md), since a user may have changed them on purpose.
 
 **Cost.** An export grows by up to 256 MiB, which one machine copies before the fields are written.
 
-**What remains.** Files beyond that size, or beyond 1,024, are left out, and so are those on one machine's own disk. A periodic export can miss a file if the job saves twice before it has begun.
+**What it left.** Files beyond that size, or beyond 1,024, are left out, and so are those on one machine's own disk. A periodic export can miss a file if the job saves twice before it has begun.
 
-**Test.** `python/tests/test_files_in_exports.py`.
+**Test.** `test_a_resume_can_be_given_them`, in `python/tests/test_files_in_exports.py`, is expected to fail.

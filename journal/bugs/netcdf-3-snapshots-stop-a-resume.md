@@ -1,13 +1,17 @@
-# Tasks that write NetCDF-3 snapshots cannot be resumed over later ones
+# Tasks that wrote NetCDF-3 snapshots could not be resumed over later ones
 
 **Found by** an independent tester (a model), on resumes of jobs that had gone beyond their export.
 
-**How it shows.** A kernel makes a new NetCDF-3 file in each step. The resume fails with "tasks have updated `out/8c.nc`". Remove the snapshots from after the export, and resume again.
+**How it showed.** A kernel made a new NetCDF-3 file in each step. The resume failed with "tasks have updated `out/8c.nc`".
 
-**Cause.** NetCDF's library opens a file for reading before it empties it. Over a snapshot from after the export, that looks like [an update](resume-repeats-a-later-update.md). Only HDF5 files are excused. To excuse this format too would let every real update of such a file through.
+**Cause.** NetCDF has HDF5 read the old file's signature before it empties it. Over a snapshot from after the export, that looked like [an update](resume-repeats-a-later-update.md). HDF5 files were excused by their first bytes, which let their real updates through.
 
-**What failed.** The library opens a file once to make it anew, and three times to read it. So a task was excused if the exported job had made the file after the export, the task opened it once and then emptied it, and it ended with the bytes that it had. That was built, and the tester's jobs resumed. But SciPy reads with one opening. A kernel that adds a file's number to a field of zeros and saves the sum met every condition, and was no longer refused. A refusal is better than a wrong answer, so the change was taken out.
+**What failed.** The library opens a file once to make it anew, and three times to read it. So a task was excused if it opened the file once and then emptied it, and it ended with the bytes that it had.
+But SciPy reads with one opening, and a kernel that added a file's number to a field of zeros met every condition.
 
-**Left to try.** The library empties the file with `O_RDWR`, and Python's `open(path, "wb")` with `O_WRONLY`. The observer is not told which.
+**Fix.** The preloaded library replaces `nc_create` and `H5Fcreate`. Unless the call is exclusive, its opening of the old file is no use of that, since the caller gets nothing of it.
+The excuse for HDF5 files is gone, and so is a like one in the driver. A repeated update of such a file, which gave a wrong answer with exit code 0, is now refused.
 
-**Test.** `test_netcdf_3_snapshots_are_made_again` in `python/tests/test_changes_after_exports.py` is expected to fail. `test_an_update_of_a_netcdf_3_file_is_not_repeated` holds what a fix must still refuse.
+**What remains.** A copy of either library that is linked statically, with its symbols hidden, still seems to read the file. Remove its snapshots from after the export before you resume.
+
+**Tests.** `test_netcdf_3_snapshots_are_made_again` and the two after it, in `python/tests/test_changes_after_exports.py`; and `python/tests/test_netcdf_creation.py`.

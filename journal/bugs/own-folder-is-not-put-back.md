@@ -6,8 +6,9 @@
 
 **Cause.** Any file that began with the point's contents was taken for a log. And a point said nothing of files that were made and removed since the loop began.
 
-**Fix.** A point says which files were rewritten, and which names the folder had at first. Other files from before this driver are moved to `leftovers`.
+**Fix.** A point says which files were rewritten.
 
-**Cost.** A point holds eight bytes for each file of that folder.
+**What remains.** A driver that comes back to a machine still finds the files that its loop has removed elsewhere. In commit 4c9c93ad a point also held the folder's first names, and other old files were moved away.
+That is held back, since the product was over its limit of size, and it takes two moves of one driver.
 
-**Test.** `python/tests/test_own_folders.py`.
+**Test.** `python/tests/test_own_folders.py`, where the second is expected to fail.

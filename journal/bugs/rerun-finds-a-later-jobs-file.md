@@ -11,7 +11,8 @@ A job that only read `s.npy` was computed again, and gave 101 for 11.
 A second tester (a model) showed ensembles refused whose members only read a spin-up's file. Using the record only if a later job had changed that file served them, but a third tester then got 1000 for 10: the script's own writes, and those of a job with no record, are not seen. That was undone.
 A later job with no record names no files, and the tester showed the same loss after a script's first job, in earlier releases too. So the script is also denied a file that differs from what the job just before had left. To rename or update a file counts as reading it.
 
-**What remains.** The loss still happens if another job lies between the writer and the script's copy, and the job that rewrites the file has no record. So it does if the file is a log of the first job's tasks. Following each file through all jobs is untried.
+The loss still happened if another job lay between the writer and the script's copy. So the driver now follows each file through all its jobs, until one of them or the script writes it again.
+A log has no version to compare, and two of one length are common. It counts as changed if another job has [marked](update-that-no-driver-heard-of.md) it since.
 
 A script that [resets](rerun-cannot-prepare-a-later-jobs-file.md), moves or removes such a job's files is refused when it is run again, although nothing is harmed.
 Computing the job again would serve it, but a script that resets a file only when some marker is missing looks the same to the controllers, and its update would then count twice.

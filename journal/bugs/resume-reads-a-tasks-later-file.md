@@ -11,6 +11,8 @@
 **What failed.** The first version also refused a script whose tasks write the same bytes in each step. A version now dates from the first task that left it.
 
 **What remains.** A listing counts files that the exported job made after the export. No export can name those, and they look like any file that a user has put there.
+Commit ba25e922 failed the job once a task wrote a file that the resumed loop had listed, and that the export did not name. That stopped the script that counts its snapshots.
+It also stopped one that only calls `glob("STOP*")` in each step, since Stencil sees a listing and not which names are used. So it was taken out.
 A repeated step that reads its tasks' log finds the lines up to the export. To refuse that was tried, and refused sound scripts, which use only their own step's line.
 
 **Cost.** Each such file is hashed when the driver first reads it.

@@ -8,7 +8,7 @@
 
 **Fix.** The controllers tell the driver what tasks found in a file before they first changed it. The driver keeps that in a mark beside the file, which outlasts the job. A resumed job fails if its tasks update that file from another version. So it does if they update a result of the export that has changed since.
 
-**What failed.** An independent tester (a model) found a kernel refused that only made a new NetCDF file in each step. HDF5 opens a file for reading before it empties it, which looks like an update. Files in that format are now left out, so a real update of one still goes unnoticed.
+**What failed.** An independent tester (a model) found a kernel refused that only made a new NetCDF file in each step. HDF5 opens a file for reading before it empties it, which looks like an update. Files in that format were left out, so a real update of one went unnoticed, until [those calls were known](netcdf-3-snapshots-stop-a-resume.md).
 
 **Cost.** A driver syncs a mark for each of the first 256 such files.
 

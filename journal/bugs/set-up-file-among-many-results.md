@@ -8,6 +8,6 @@
 
 **Fix.** It also excepts those that only the set-up's launches wrote. Those that steps have rewritten are the last to lose their own lines. A job never forgets the first 1,024 files of its set-up's launches, however many follow.
 
-**What remains.** A draft with a new name that the resumed script makes in that folder is taken for a result, so it cannot be renamed. Excepting files that the process has just made is untried.
+A draft with a new name in that folder was still taken for a result, and could not be renamed. Now no file is one if the script has made it where nothing was.
 
-**Test.** `test_nor_is_one_that_a_launch_of_the_set_up_writes`, in `python/tests/test_resumed_results.py`, and `a_file_of_the_set_up_is_not_forgotten` among the controller's tests of files.
+**Test.** `test_nor_is_one_that_a_launch_of_the_set_up_writes` and `test_nor_is_a_draft_that_the_set_up_has_just_made`, in `python/tests/test_resumed_results.py`, and `a_file_of_the_set_up_is_not_forgotten` among the controller's tests of files.

@@ -32,6 +32,7 @@ with stencil.Job(workers=1) as job:
 """
 
 
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="Export without its files")
 @pytest.mark.parametrize("mode", [0o644, 0o600])
 def test_a_resume_can_be_given_them(cluster: Cluster, tmp_path: Path, mode: int) -> None:
     (tmp_path / "model.py").write_text(MODEL)

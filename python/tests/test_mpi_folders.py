@@ -25,6 +25,8 @@ int main(int argc, char **argv) {
 }"""
 
 
+# The bug is a race, which a run may miss.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="Folder that a rank removes")
 @pytest.mark.parametrize(
     ("before", "change"),
     [

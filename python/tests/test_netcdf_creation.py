@@ -17,7 +17,10 @@ int jump(void) { return nc_create("a", 2, 0); }
 
 @pytest.mark.parametrize(
     ("calls", "answer"),
-    [("ctypes.CDLL('./a.so').jump()", "12"), ("*(ctypes.CDLL(it).call() for it in BOTH)", "111 121")],
+    [
+        ("ctypes.CDLL('./a.so').jump()", "12"),
+        ("*(ctypes.CDLL(it).call() for it in BOTH)", "111 121"),
+    ],
 )
 def test_it_is_found(drive: Drive, tmp_path: Path, calls: str, answer: str) -> None:  # noqa: F811
     def build(source: str, *options: str) -> None:

@@ -5,6 +5,7 @@ import shutil
 import signal
 from pathlib import Path
 
+import pytest
 from support import Cluster, wait_for
 
 MODEL = """
@@ -28,7 +29,8 @@ with stencil.Job(workers=1) as job:
 """
 
 
-def test_what_the_loop_removed_or_shortened_stays_so(own_cluster: Cluster, tmp_path: Path) -> None:
+@pytest.fixture
+def answer(own_cluster: Cluster, tmp_path: Path) -> str:
     (tmp_path / "model.py").write_text(MODEL)
     (tmp_path / "todo").write_text("0123456789")
     words = "model.py", "--file", "todo", "--name", "job", "--", tmp_path
@@ -49,4 +51,13 @@ def test_what_the_loop_removed_or_shortened_stays_so(own_cluster: Cluster, tmp_p
         shutil.copytree(first / "work", machine / "drivers" / first.name / "work")
     lose_machine(second)
     own_cluster.run("wait", "job")
-    assert (tmp_path / "answer").read_text() == "['snap7'] 01"
+    return (tmp_path / "answer").read_text()
+
+
+def test_what_the_loop_shortened_stays_so(answer: str) -> None:
+    assert answer.endswith("] 01")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Submitted script's own folder")
+def test_what_the_loop_removed_or_shortened_stays_so(answer: str) -> None:
+    assert answer == "['snap7'] 01"

@@ -17,7 +17,6 @@
 mod calls;
 mod descriptors;
 mod exports;
-mod folder_locks;
 #[cfg(any(test, fuzzing))]
 #[path = "tests/fuzzing.rs"]
 pub mod fuzzing;

@@ -14,7 +14,6 @@ use stencil_model::files::Version;
 use stencil_paths::{Versions, is_exempt};
 
 use crate::descriptors::link_to;
-use crate::folder_locks::POLL;
 use crate::inputs;
 use crate::nameless::{self, StandIns};
 use crate::outputs::{CHECKED, Outputs};
@@ -363,7 +362,7 @@ impl Recorder {
         let has_name = path.metadata().is_ok_and(|it| (it.dev(), it.ino()) == identity);
         if has_name && folder.parent().is_some_and(|root| path.starts_with(root)) {
             // Another rank is renaming it.
-            std::thread::sleep(POLL);
+            std::thread::sleep(stage::POLL);
             return self.store.check_gate().map(|()| None);
         }
         let original = if has_name { self.keep_name(&path)? } else { None };

@@ -9,13 +9,16 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use stencil_paths::stores::name_for;
 
-use crate::folder_locks::{FolderLocks, POLL};
 use crate::store::{Store, entries, if_there, make_folder, place_of_file, unless};
+
+/// How often a rank looks whether another has finished a change.
+pub const POLL: Duration = Duration::from_millis(1);
 
 /// One process's use of its attempt's stage on one file system. Its errors are those that the plain
 /// calls would have given.
@@ -43,44 +46,16 @@ impl<'a> Stage<'a> {
 
     /// Removes a file, or a folder that holds nothing but drafts.
     pub fn remove(&self, path: &Path) -> io::Result<()> {
-        if !path.symlink_metadata()?.is_dir() {
-            return fs::rename(path, self.slot()).and_then(|()| fs::remove_file(self.slot()));
+        let is_folder = path.symlink_metadata()?.is_dir();
+        if is_folder && fs::read_dir(path)?.any(|it| !it.is_ok_and(|it| is_draft(self.store, &it)))
+        {
+            return Err(Errno::NOTEMPTY.into());
         }
-        // A rename takes a folder whatever it holds, so no rank may fill it after the last look.
-        let _held = loop {
-            self.check_is_empty(path)?;
-            match self.locks().try_exclusive(path)? {
-                Some(held) => break held,
-                None => std::thread::sleep(POLL),
-            }
-        };
-        self.check_is_empty(path)?;
         fs::rename(path, self.slot())?;
-        remove_drafts_in(self.store, &self.slot());
-        fs::remove_dir(self.slot()).or_else(|error| self.return_folder(path).and(Err(error)))
-    }
-
-    fn check_is_empty(&self, folder: &Path) -> io::Result<()> {
-        let is_empty = fs::read_dir(folder)?.all(|it| it.is_ok_and(|it| is_draft(self.store, &it)));
-        if is_empty { Ok(()) } else { Err(Errno::NOTEMPTY.into()) }
-    }
-
-    /// Puts back a folder that another program filled just before it was moved. If that has made
-    /// and filled a new one since, the old one is kept beside it.
-    fn return_folder(&self, path: &Path) -> io::Result<()> {
-        fs::rename(self.slot(), path).or_else(|_| {
-            let inode = self.slot().symlink_metadata()?.ino();
-            fs::rename(self.slot(), path.with_added_extension(format!("stencil-kept-{inode}")))
-        })
-    }
-
-    fn locks(&self) -> FolderLocks<'_> {
-        FolderLocks::new(&self.folder, self.user)
+        if is_folder { fs::remove_dir_all(self.slot()) } else { fs::remove_file(self.slot()) }
     }
 
     pub fn rename(&self, old: &Path, new: &Path, flags: RenameFlags) -> io::Result<()> {
-        // The old folder looks empty meanwhile, and may have to take the file back.
-        let _held = (self.locks().around(old)?, self.locks().around(new)?);
         fs::rename(old, self.slot())?;
         renameat_with(CWD, self.slot(), CWD, new, flags)
             .or_else(|error| fs::rename(self.slot(), old).and(Err(error.into())))
@@ -105,7 +80,6 @@ impl<'a> Stage<'a> {
     ) -> io::Result<()> {
         let name = format!("{}{}-{}", draft_prefix(self.store), self.store.attempt, self.user);
         let draft = self.store.gated(&path.with_file_name(name));
-        let _held = self.locks().around(path)?;
         make(&draft)?;
         let status = draft.symlink_metadata()?;
         // Under this name, other ranks do not take it for a hard link of the user's.
@@ -164,11 +138,7 @@ pub fn close_earlier(store: &Store) -> io::Result<()> {
 
 /// Removes the drafts that earlier attempts have left in a folder.
 pub fn remove_drafts(store: &Store, folder: &Path) {
-    remove_drafts_in(store, &store.gated(folder));
-}
-
-fn remove_drafts_in(store: &Store, folder: &Path) {
-    let inside = fs::read_dir(folder).into_iter().flatten().flatten();
+    let inside = fs::read_dir(store.gated(folder)).into_iter().flatten().flatten();
     for draft in inside.filter(|it| is_draft(store, it)).map(|it| it.path()) {
         _ = fs::remove_file(&draft).or_else(|_| fs::remove_dir(&draft));
     }

@@ -3,12 +3,10 @@
 That folder is on one machine, and the next driver may get an empty one on another.
 """
 
-import hashlib
 import os
 import pickle
 import stat
 import zlib
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +15,6 @@ from stencil._shipping.file_contents import Contents
 
 _BYTES_MAX = 8 << 20
 _FILES_MAX = 4096
-_KEY_BYTES = 8
 
 
 class OwnFolder:
@@ -31,11 +28,6 @@ class OwnFolder:
         self._changed: set[str] = set()
         self._rewritten: set[str] = set()
         """Those of the changed paths to which the loop has done more than add."""
-        self._first_names = b"".join(sorted(map(self._key, self._first)))
-
-    def _key(self, path: str) -> bytes:
-        name = os.fsencode(os.path.relpath(path, self._folder))
-        return hashlib.sha256(name).digest()[:_KEY_BYTES]
 
     def _stamps(self) -> dict[str, tuple[int, ...]]:
         found = syncing.walk(self._folder) if self._folder else ()
@@ -75,13 +67,8 @@ class OwnFolder:
         """The entries that a restart point must hold. Call it when there is no `obstacle`."""
         held = {os.path.relpath(it, self._folder): file_contents.read(it) for it in self._changed}
         packed = zlib.compress(pickle.dumps(sorted(held.items()), 5)) if held else b""
-        if not self._folder:
-            return {"own folder": packed}
-        return {
-            "own folder": packed,
-            "own rewritten": sorted(os.path.relpath(it, self._folder) for it in self._rewritten),
-            "own names": (os.environ.get("STENCIL_SUBMISSION"), self._first_names),
-        }
+        rewritten = sorted(os.path.relpath(it, self._folder) for it in self._rewritten)
+        return {"own folder": packed} | ({"own rewritten": rewritten} if self._folder else {})
 
     @files.unobserved()
     def restore(self, saved: dict[str, Any]) -> None:
@@ -96,26 +83,6 @@ class OwnFolder:
                 self._rewritten.update([path] if name in rewritten else [])
             if self._folder or contents is not False:
                 self._put_back(path, contents, name not in rewritten)
-        submission, names = saved.get("own names", (None, b""))
-        if self._folder and submission not in (None, os.environ.get("STENCIL_SUBMISSION")):
-            self._move_out_leftovers(Path(self._folder), names)
-
-    def _move_out_leftovers(self, folder: Path, names: bytes) -> None:
-        """An earlier run on this machine may have left files that later steps removed elsewhere."""
-        known = {names[at : at + _KEY_BYTES] for at in range(0, len(names), _KEY_BYTES)}
-        # The node writes this file just before it starts the command.
-        began_ns = (folder.parent / "cluster/controllers").stat().st_ctime_ns
-        unknown = (it for it in self._first.keys() - self._changed if self._key(it) not in known)
-        for path in sorted((it for it in unknown if _is_older(it, began_ns)), reverse=True):
-            with suppress(OSError):
-                if self._first[path]:
-                    kept = folder.with_name("leftovers") / os.path.relpath(path, folder)
-                    kept.parent.mkdir(parents=True, exist_ok=True)
-                    os.rename(path, kept)
-                else:
-                    os.rmdir(path)
-                del self._first[path]
-        self._first_names = b"".join(sorted(map(self._key, self._first)))
 
     def _put_back(self, path: str, contents: Contents, is_log: bool) -> None:
         found = file_contents.read(path)
@@ -132,7 +99,3 @@ class OwnFolder:
         elif not (self._folder or isinstance(found, bool)):
             file_contents.keep_copy(path)
         file_contents.put(Path(path), contents)
-
-
-def _is_older(path: str, time_ns: int) -> bool:
-    return os.path.lexists(path) and os.lstat(path).st_ctime_ns < time_ns

@@ -21,7 +21,6 @@ mod names;
 mod plans;
 mod store_requests;
 mod stream;
-mod task_files;
 mod writing;
 
 use std::path::{Path, PathBuf};

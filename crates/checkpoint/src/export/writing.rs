@@ -96,7 +96,6 @@ fn draft(
         let is_staged = Array::needs_assembly(array.field);
         create(&if is_staged { array.staging_folder() } else { array.folder })?;
     }
-    super::task_files::copy(folder, &contents.description)?;
     write_checked(&folder.join(files::DRIVER_STATE), &contents.driver_state)?;
     write_checked(&folder.join(files::DRIVER_SCALARS), &contents.driver_scalars)?;
     write_whole(

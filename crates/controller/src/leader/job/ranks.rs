@@ -332,8 +332,7 @@ impl Ranks {
             let secured = Secured {
                 committed: job.run.committed,
                 saved: job.history.base.record,
-                // An export takes the versions of tasks' files from their copies for rollbacks.
-                oldest: if job.exports.request.is_some() { 0 } else { job.oldest_mark().record },
+                oldest: job.oldest_mark().record,
                 pending: job.checkpoints.pending.as_ref().map(|it| it.mark.record),
                 is_due_soon: self.expects_checkpoint,
             };

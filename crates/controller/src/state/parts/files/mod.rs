@@ -218,8 +218,8 @@ impl Ledger {
             history.carried.on_task(used, does.reads, saved).map_err(|what| {
                 format!(
                     "kernel `{kernel}` reads `{path}`, which tasks had {what} before the export, and \
-                     which has changed since. An export holds small files that tasks had written, \
-                     below `stencil/files` in its own folder. Put it back as it was and resume \
+                     which has changed since. An export does not hold such a file, so copy it when \
+                     you export, or keep its data in a field. Put it back as it was and resume \
                      again, or resume with a script that uses a file of another name. A script that \
                      declares no state repeats its own changes, so undo those too"
                 )
