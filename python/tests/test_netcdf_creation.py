@@ -30,4 +30,4 @@ def test_it_is_found(drive: Drive, tmp_path: Path, calls: str, answer: str) -> N
     for name, number in ("a", 10), ("b", 20):
         build(LIBRARY, f"-DNUMBER={number}", "-o", f"netcdf-{name}.so")
         build(CALLER, str(tmp_path / f"netcdf-{name}.so"), "-o", f"{name}.so")
-    assert drive("run", f"BOTH = './a.so', './b.so'\nprint({calls})\n")[0] == answer
+    assert drive("run", f"begin()\nBOTH = './a.so', './b.so'\nprint({calls})\n")[0] == answer
