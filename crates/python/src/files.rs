@@ -464,6 +464,11 @@ impl Files {
         }
     }
 
+    /// Notes what the tasks of a job that the script leaves have left in their files.
+    pub fn add_left(&self, left: Vec<(String, Option<Version>)>) {
+        self.shared.lock().left_by_jobs.extend(left);
+    }
+
     /// Fences the driver with this incarnation and number, and cuts its predecessors off from the
     /// working directory and these `paths`.
     pub fn add_fence(
@@ -577,13 +582,6 @@ impl Files {
         let mut uses = self.shared.lock();
         uses.protect_before_job(results);
         uses.is_between_jobs = true;
-        Ok(())
-    }
-
-    /// Call it before a submitted script leaves a job.
-    fn note_what_tasks_left(&self, job: &crate::job::Job) -> PyResult<()> {
-        let left = job.call(|it| Ok(it.left_by_earlier_tasks()))?;
-        self.shared.lock().left_by_jobs.extend(left);
         Ok(())
     }
 

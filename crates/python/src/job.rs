@@ -806,6 +806,10 @@ impl Job {
             .collect())
     }
 
+    fn note_what_tasks_left(&self, files: &files::Files) -> PyResult<()> {
+        self.call(|job| Ok(job.left_by_earlier_tasks())).map(|left| files.add_left(left))
+    }
+
     fn missing_results(&self) -> PyResult<Vec<String>> {
         self.call(client::Job::missing_results)
     }

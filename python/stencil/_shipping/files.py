@@ -250,7 +250,7 @@ def close(job: _native.Job) -> None:
     """Notes that `job` has ended."""
     if "STENCIL_SUBMISSION" in os.environ:
         with suppress(Error):
-            _files.note_what_tasks_left(job)
+            job.note_what_tasks_left(_files)
     _jobs.pop(job, None)
     _outputs.pop(job, None)
     _files.forget_losses()
