@@ -113,6 +113,13 @@ def test_what_tasks_only_write_again_is_no_obstacle(
     assert go_beyond_export(run, cluster, tmp_path, SOUND, body) == run(SOUND, body=body)[0]
 
 
+def test_nor_is_it_to_a_script_that_looks_for_other_files(
+    run: Run, cluster: Cluster, tmp_path: Path
+) -> None:
+    kernel, body = "u += step; put(f'out{step}', step)", "assert not glob.glob('STOP*')"
+    assert go_beyond_export(run, cluster, tmp_path, kernel, body) == run(kernel, body=body)[0]
+
+
 def test_a_file_that_is_only_touched_is_no_obstacle(
     run: Run, cluster: Cluster, tmp_path: Path
 ) -> None:
@@ -154,9 +161,20 @@ SNAPSHOTS = """u += step
             save(new(f"{format}{step}.nc", f"NETCDF3_{format}"), """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NetCDF-3 snapshots")
 def test_netcdf_3_snapshots_are_made_again(run: Run, cluster: Cluster, tmp_path: Path) -> None:
     kernel = f"{NETCDF}{SNAPSHOTS}step)"
+    assert go_beyond_export(run, cluster, tmp_path, kernel, "pass") == run(kernel)[0]
+
+
+HDF5 = """u += step
+        import h5py, xarray
+        h5py.File(f"{step}.h5", "w").close(), save(new(f"{step}.nc", "NETCDF4"), step)
+        xarray.Dataset({"u": step}).to_netcdf(f"x{step}.nc"), save(new("last.nc", "NETCDF4"), step)
+        u += load(Dataset(f"{step}.nc"))"""
+
+
+def test_and_so_are_those_in_hdf5(run: Run, cluster: Cluster, tmp_path: Path) -> None:
+    kernel = NETCDF + HDF5
     assert go_beyond_export(run, cluster, tmp_path, kernel, "pass") == run(kernel)[0]
 
 
@@ -166,9 +184,11 @@ def test_netcdf_3_snapshots_are_made_again(run: Run, cluster: Cluster, tmp_path:
         ("Dataset", "new('n.nc')"),
         ("Dataset", "Dataset('n.nc', 'a', format='NETCDF3_CLASSIC')"),
         ("netcdf_file", "netcdf_file('n.nc', 'w')"),
+        ("Dataset", "new('n.nc', 'NETCDF4')"),
+        ("Dataset", "Dataset('n.nc', 'a')"),
     ],
 )
-def test_an_update_of_a_netcdf_3_file_is_not_repeated(
+def test_an_update_of_a_netcdf_file_is_not_repeated(
     run: Run, cluster: Cluster, tmp_path: Path, read: str, write: str
 ) -> None:
     kernel = NETCDF + COUNT.format(read=read, write=write)

@@ -40,6 +40,8 @@ pub struct Notes {
     /// The [turns](crate::inputs::turns) on the ways to inputs.
     pub turns: BTreeMap<PathBuf, Version>,
     pub files: Histories,
+    /// The outputs that a resume does without.
+    pub archived: Vec<PathBuf>,
 }
 
 impl Notes {

@@ -7,16 +7,16 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
 use stencil_model::files::Version;
 use stencil_paths::{Versions, is_exempt};
 
 use crate::descriptors::link_to;
-use crate::folder_locks::POLL;
 use crate::inputs;
 use crate::nameless::{self, StandIns};
-use crate::outputs::Outputs;
+use crate::outputs::{CHECKED, Outputs};
 use crate::stage::{self, Stage};
 use crate::store::{
     self, BLOCK_BYTES, KeptFile, Original, Period, Store, if_there, is_own, is_there, sync, unless,
@@ -62,6 +62,8 @@ pub struct Recorder {
     held: Vec<(PathBuf, Version)>,
     /// The first epoch of the period that began then.
     saved_period: u64,
+    /// The outputs that were gone when the job was resumed.
+    pub(crate) archived: Outputs,
 }
 
 impl Recorder {
@@ -81,6 +83,7 @@ impl Recorder {
             changed: BTreeSet::new(),
             held: Vec::new(),
             saved_period: 0,
+            archived: Outputs::default(),
         })
     }
 
@@ -136,6 +139,7 @@ impl Recorder {
                 Outputs::survey(std::mem::take(&mut self.changed), (epoch, open_files.is_some()));
             outputs.write(&folder.join(format!("outputs-{}", self.rank)))?;
             sync(&folder)?;
+            self.store.note(&self.store.root.join(CHECKED), &self.store.root, ())?;
         }
         if open_files.is_some() {
             self.remember_hashes(epoch)?;
@@ -161,10 +165,10 @@ impl Recorder {
         Ok(())
     }
 
-    /// Lets a resume check the open inputs before it undoes anything.
+    /// Lets a resume check the open files before it undoes anything.
     fn note_held(&self, period: Period) -> Result<()> {
         let folder = period.folder(&self.store.root);
-        for (path, version) in self.held.iter().filter(|it| !matches!(it.1, Version::File { .. })) {
+        for (path, version) in &self.held {
             self.store.note(&store::place_of_note(&folder, "held", path), path, version)?;
         }
         Ok(())
@@ -179,6 +183,8 @@ impl Recorder {
             latest.epoch >= self.saved_period,
             "the ranks' files have been put back to an earlier checkpoint"
         );
+        self.archived = Outputs::read("archived", [store.root.clone()])?;
+        crate::SEES_STATUS_CALLS.store(self.archived.iter().next().is_some(), Relaxed);
         (self.store, self.versions) = (store, Versions::default());
         (self.progress, self.is_current) = (None, false);
         self.held.iter().try_for_each(|(path, version)| inputs::check(path, *version))?;
@@ -356,7 +362,7 @@ impl Recorder {
         let has_name = path.metadata().is_ok_and(|it| (it.dev(), it.ino()) == identity);
         if has_name && folder.parent().is_some_and(|root| path.starts_with(root)) {
             // Another rank is renaming it.
-            std::thread::sleep(POLL);
+            std::thread::sleep(stage::POLL);
             return self.store.check_gate().map(|()| None);
         }
         let original = if has_name { self.keep_name(&path)? } else { None };

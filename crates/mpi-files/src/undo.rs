@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use stencil_paths::stores::is_in_folder;
 
 use crate::notes::Histories;
+use crate::outputs::Outputs;
 use crate::plan::{self, cannot_put_back as why};
 use crate::stage::{self, Stage};
 use crate::store::{BLOCK_BYTES, KeptFile, Original, Store, if_there, is_own, sync, unless};
@@ -20,7 +21,7 @@ use crate::{exports, inputs, merging, renumbering};
 
 /// Starts an attempt: fences the earlier ones, and undoes what their ranks did from `epoch` on. No rank
 /// of the attempt may run before it returns. A replay fails if a file that they read meanwhile has
-/// changed, and a resume if one that they had written by then has. Neither has then undone anything.
+/// changed, and a resume if one that they had written by then has, or is gone and needed. Neither has then undone anything.
 pub fn roll_back(working_directory: &Path, job: u64, attempt: u64, epoch: u64) -> Result<()> {
     let store = Store::find(working_directory, job, attempt)?;
     plan::check_unfenced(&store, epoch)?;
@@ -35,6 +36,9 @@ pub fn roll_back(working_directory: &Path, job: u64, attempt: u64, epoch: u64) -
     let (notes, first) = (plan::plan(&store, &periods)?, periods.due[0].epoch);
     if plan::is_resume(&store, &periods) {
         exports::note_resume(&store, first)?;
+        let archived = Outputs::survey(notes.archived, (first, true));
+        let stage = Stage::open(&store, &store.root, 0)?;
+        stage.replace(&store.root.join("archived"), |it| archived.write(it))?;
     }
     exports::note_rollback(&store, epoch)?;
     Undo { store: &store, files: notes.files }.put_back(&notes.names)?;
