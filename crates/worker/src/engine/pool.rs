@@ -9,7 +9,7 @@ use stencil_model::{Buffer, Halo};
 use super::lock::lock;
 
 /// A core keeps spare buffers of at most this size in all.
-const OWN_BYTES_MAX: usize = 256 << 10;
+const OWN_BYTES_MAX: usize = 1 << 20;
 /// The cores together keep this much more. The rest is freed.
 const SHARED_BYTES_MAX: usize = 32 << 20;
 
@@ -45,8 +45,8 @@ impl Pool {
         copy
     }
 
-    /// Whatever fills most of a shelf makes room. If the newcomer were turned away, sizes that are
-    /// seldom needed would stay, and every other halo would take the lock (`journal/halo-pool.md`).
+    /// Sizes that the core has not needed lately make room. If the newcomer were turned away,
+    /// those would stay, and every other halo would take the lock (`journal/halo-pool.md`).
     pub fn recycle(&mut self, buffer: Buffer) {
         self.own.put(buffer);
         while let Some(spare) = self.own.take_surplus(OWN_BYTES_MAX) {
@@ -70,33 +70,32 @@ impl Pool {
 /// Spare buffers, by the [class] of their capacity.
 #[derive(Default)]
 struct Shelves {
-    by_class: Vec<Vec<Buffer>>,
+    /// Each class has the number of the latest request for it.
+    by_class: Vec<(u64, Vec<Buffer>)>,
+    requests: u64,
     bytes: usize,
 }
 
 impl Shelves {
     fn take(&mut self, bytes: usize) -> Option<Buffer> {
-        self.take_from(class(bytes))
+        let (requested, spares) = self.by_class.get_mut(class(bytes))?;
+        self.requests += 1;
+        *requested = self.requests;
+        spares.pop().inspect(|buffer| self.bytes -= weight(buffer))
     }
 
-    fn take_from(&mut self, class: usize) -> Option<Buffer> {
-        let buffer = self.by_class.get_mut(class)?.pop()?;
-        self.bytes -= weight(&buffer);
-        Some(buffer)
-    }
-
-    /// If they hold too much, takes a buffer of the class that holds most.
+    /// If they hold too much, takes a buffer of the class that has gone longest without a request.
     fn take_surplus(&mut self, bytes_max: usize) -> Option<Buffer> {
-        let held = |all: &Vec<Buffer>| all.last().map_or(0, weight) * all.len();
-        let classes = (self.bytes > bytes_max).then_some(0..self.by_class.len())?;
-        self.take_from(classes.max_by_key(|&class| held(&self.by_class[class]))?)
+        let classes = (self.bytes > bytes_max).then_some(self.by_class.iter_mut())?;
+        let (_, spares) = classes.filter(|it| !it.1.is_empty()).min_by_key(|it| it.0)?;
+        spares.pop().inspect(|buffer| self.bytes -= weight(buffer))
     }
 
     fn put(&mut self, buffer: Buffer) {
         self.bytes += weight(&buffer);
         let class = class(buffer.capacity());
-        self.by_class.resize_with(self.by_class.len().max(class + 1), Vec::new);
-        self.by_class[class].push(buffer);
+        self.by_class.resize_with(self.by_class.len().max(class + 1), Default::default);
+        self.by_class[class].1.push(buffer);
     }
 }
 
@@ -129,13 +128,14 @@ mod tests {
 
     #[test]
     fn spares_of_other_sizes_do_not_keep_a_halo_from_its_core() {
-        for other_bytes in [64, 4096, OWN_BYTES_MAX / 4 - size_of::<Buffer>()] {
+        for other_bytes in [3000, 40_000, OWN_BYTES_MAX / 4 - size_of::<Buffer>()] {
             let mut pool = Pool::default();
             (0..2 * OWN_BYTES_MAX / other_bytes)
                 .for_each(|_| pool.recycle(Buffer::zeroed(other_bytes)));
-            (0..8).for_each(|_| pool.recycle(Buffer::zeroed(2048)));
+            let halos = Vec::from_iter((0..200).map(|_| pool.copy(&[7; 2048])));
+            halos.into_iter().for_each(|halo| pool.recycle(halo));
             assert!(pool.own.bytes <= OWN_BYTES_MAX);
-            assert!((0..8).all(|_| pool.own.take(2048).is_some()));
+            assert!((0..200).all(|_| pool.own.take(2048).is_some()));
         }
     }
 
