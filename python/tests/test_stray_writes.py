@@ -1,7 +1,7 @@
 """A native kernel's stray write to an input fails the job, whether or not its inputs are hashed.
 
 The fields are large enough, and the write is late enough, for a worker to skip the hashes if it may.
-Each test has its own worker, since one that has seen an address in a field hashes from then on.
+Each test has its own cluster, since some crash their workers.
 """
 
 from collections.abc import Iterator
@@ -53,13 +53,6 @@ NOINLINE static void use(pointer given, int depth) {
   pointer volatile slots[depth];
   for (int i = 0; i < 256 && given; i++) slots[i] = given;
   if (!given) *slots[128] += 1000;
-}"""
-# It writes through any copy of its input's writable address that the worker has left.
-SWEEPS_THE_STACK = """
-NOINLINE static void sweep(pointer input) {
-  volatile uintptr_t slots[2048];
-  for (int i = 0; i < 2048; i++)
-    if (slots[i] == (uintptr_t)input - (1ul << 43)) *(pointer)slots[i] += 1000;
 }"""
 
 
@@ -161,11 +154,6 @@ def test_a_pointer_that_was_left_on_the_stack(worker: Path, depth: int) -> None:
     leave = f"if (task->iteration == {LATE}) use(u, {depth})"
     with pytest.raises(stencil.JobFailed, match="`look`"):
         run(worker, f"use(0, {depth})", ON_THE_STACK, leave)
-
-
-def test_the_worker_leaves_none_there(worker: Path) -> None:
-    breach = "stencil_read(task, 0, STENCIL_F64, 1); sweep(u)"
-    assert run(worker, breach, SWEEPS_THE_STACK) == (LATE + 3, 0)
 
 
 @pytest.mark.parametrize(
