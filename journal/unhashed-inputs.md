@@ -15,7 +15,7 @@ The cure had to work with no protection keys, which our AMD virtual machines lac
 | A new address for each task's outputs, unmapped afterwards | Reasoning. Each unmapping interrupts every core under one lock. At a guessed 30 µs, the one-degree ocean's large outputs alone would hold that lock for a whole step | Not built |
 | Unmapping a whole alias now and then | Reasoning. A tile is read just after it is written, before any such moment | Not built |
 | Hashing only fields that change | The tester: 25.5 to 28.0 ms on `7ms`, against 33.2 to 35.3 | Too little |
-| A quicker hash | Below | Kept, for what is still hashed |
+| A quicker hash | Below | Kept for what is still hashed, since it costs no code |
 | Skipping hashes while a library's variables are unchanged | The tester: as fast as no hash, but a pointer that was left on the stack escapes | The start of the design |
 | **That, and clearing every other place where a pointer can stay** | Below | **Chosen** |
 
@@ -38,7 +38,26 @@ A stack with a protected floor would need no system call. But a signal that arri
 
 ## Results
 
-RESULTS
+Milliseconds a step on a virtual host of 32 AMD EPYC cores, in three turns. The ocean has all 32 and the tuned MPI driver, and the C cases have eight. Every run gave MPI's digest.
+Other tenants held up its CPUs for 72, 37 and 13 s in the turns of all columns but 82057b98's, which lost under 3 s. One build with switches gave the last three columns, and had [the second pool](halo-pool.md).
+
+| Case | MPI | 9819ecfa | 82057b98 | The quicker hash for all | **This design** | No check |
+|---|---|---|---|---|---|---|
+| Ocean, 1° | 8.3, 7.7, 9.2 | 16.2, 16.0, 18.3 | 18.8, 18.0, 21.0 | 19.3, 16.2, 15.6 | 18.9, 16.7, 17.1 | 15.7, 14.4, 19.2 |
+| 1/2° | 25, 26, 26 | 38, 45, 39 | 58, 54, 57 | 72, 46, 44 | 57, 42, 49 | 82, 35, 35 |
+| 1/4° | 105, 93, 97 | 127, 128, 123 | 181, 175, 177 | 169, 183, 145 | 130, 159, 122 | |
+| `7ms` | 12.2, 11.8, 10.0 | 13.5, 14.0, 11.2 | 26.3, 19.3, 18.5 | 20.9, 23.2, 22.3 | 13.8, 15.1, 11.3 | 16.6, 11.6, 11.8 |
+| `land` | 10.0, 6.7, 8.0 | 8.7, 6.2, 7.6 | 11.3, 8.9, 10.4 | 11.8, 9.4, 10.1 | 7.8, 7.1, 8.3 | 8.2, 8.0, 7.6 |
+| `stages` | 90, 83, 102 | 96, 98, 120 | 168, 136, 144 | 152, 131, 145 | 108, 110, 114 | 119, 104, 117 |
+| `0.1ms` | .17, .16, .16 | .45, .38, .34 | .48, .50, .46 | .51, .48, .49 | .49, .32, .42 | .52, .45, .41 |
+| `solver` | .17, .17, .17 | .25, .28, .27 | .47, .47, .52 | .47, .46, .43 | .29, .28, .32 | .27, .30, .29 |
+
+By itself, skipping hashes gives these ratios of medians: 0.62 on `7ms`, 0.64 on `solver`, 0.76 on `stages`, 0.77 at 1/4° and on `land`, and 0.86 on `0.1ms`. It shows no gain at 1° or 1/2°.
+We expected much of the quicker hash, which is XXH3 on AVX2 instead of SSE2. **It gains nothing clear here.** We infer that these inputs are read as fast as they arrive.
+
+Where all cores' time went at 1°, in percent, in one profile a turn: kernels 27, 23, 22; halos 13, 11, 11; the engine 11, 10, 10; calls 5, 5, 5; land 5, 4, 4; and **waiting or asleep 38, 45, 47.** The kernels alone would take 4.4 ms, so what is left is the schedule of short tasks, and not the guard.
+
+With the clearing, the regions and the search of fields switched off, seven tests of `test_stray_writes.py` fail.
 
 ## What is still missed
 

@@ -1,6 +1,6 @@
 """A native kernel's stray write to an input fails the job, whether or not its inputs are hashed.
 
-The fields are large enough, and the write is late enough, for a worker to skip the hashes if it may.
+The fields are so large, and the write so late, that a worker skips the hashes if it may.
 Each test has its own cluster, since some crash their workers.
 """
 
