@@ -25,4 +25,4 @@ The second pool shares the shelf evenly among sizes, so the few that a solver ne
 **The size that has gone longest without a request makes room,** so a phase of the job soon has the whole shelf. A shelf holds 1 MiB, since a core's solver halos at half a degree are an estimated 200 KiB.
 The shared shelf follows the same rule.
 
-THIRD
+**This third pool has not been timed on 32 cores.** Those figures, and the ones in the documents, are of the second.
