@@ -191,9 +191,6 @@ def test_the_c_library_s_own_variables_stay_one(job: stencil.Job, u: stencil.Fie
 
 
 RERUN = """import os, sys, stencil
-from stencil._libraries.setup_calls import SetupCalls
-if sys.argv[1] == "earlier":
-    SetupCalls.note_library = lambda *_: None
 with stencil.Job() as job:
     a, b = stencil.Library("liba.so"), stencil.Library("libb.so")
     u = job.grid((4,), (4,)).field("u")
@@ -206,13 +203,10 @@ with stencil.Job() as job:
 """
 
 
-@pytest.mark.parametrize(("first", "g"), [("earlier", "1.0"), ("present", "7.0")])
-def test_a_rerun_shares_a_common_library_if_its_job_did(
-    cluster: Cluster, first: str, g: str
-) -> None:
+def test_a_rerun_shares_a_common_library_too(cluster: Cluster) -> None:
     link("common", "double g = 1;")
     for name in "ab":
         link(name, KERNELS.format("extern double g;", "g = x", "g"), "-lcommon")
-    words = "run", "--cluster", cluster.folder, "--name", f"common-{first}", put("job.py", RERUN)
-    assert start(*words, "--", first).communicate()[0].split() == [g]
-    assert run(*words, "--", "again")[0].split() == [g]
+    words = "run", "--cluster", cluster.folder, "--name", "common", put("job.py", RERUN)
+    assert start(*words, "--", "first").communicate()[0].split() == ["7.0"]
+    assert run(*words, "--", "again")[0].split() == ["7.0"]

@@ -33,14 +33,14 @@ pub struct Mailbox(pub PathBuf);
 
 /// The driver's side.
 impl Mailbox {
-    /// [Prepares](crate::prepare) a job, and gives its mailbox, unless an earlier release began it.
+    /// [Prepares](crate::prepare) a job, and gives its mailbox.
     /// The job keeps its first driver's variables, and those that the job `first` had besides.
     pub fn prepare(
         working_directory: &Path,
         first: u64,
         job: u64,
         given: &[(OsString, OsString)],
-    ) -> Result<Option<Self>> {
+    ) -> Result<Self> {
         let root = exports::enter(working_directory, first, job, |root| {
             let mailbox = Self::find(root, job)?.map_or_else(|| Self::make(root, job), Ok)?;
             let status = working_directory.metadata()?;
@@ -55,7 +55,7 @@ impl Mailbox {
             let draft = mailbox.draft("variables", &postcard::to_stdvec(&variables)?)?;
             Ok(unless(ErrorKind::AlreadyExists, draft.create()).and_then(|()| sync(root))?)
         })?;
-        Ok(Self::find(&root, job)?)
+        Self::find(&root, job)?.with_context(|| format!("`{}` is damaged", root.display()))
     }
 
     fn find(root: &Path, job: u64) -> io::Result<Option<Self>> {

@@ -41,11 +41,8 @@ pub fn drive(job: &mut Job, program: &Program, cluster: &Cluster, spec: &JobSpec
             job.fail(&why);
             Refusal::Invalid(why)
         })?;
-    // The log of a job that an earlier release began has its variables, and no phase of checks.
-    let has_old_log = mailbox.is_none();
-    let variables = if has_old_log { program.variables.clone() } else { Vec::new() };
-    let mut config = encode((Program { variables, ..program.clone() }, first));
-    config.extend(mailbox.iter().flat_map(|it| it.0.as_os_str().as_encoded_bytes()));
+    let shared = Program { variables: Vec::new(), ..program.clone() };
+    let config = encode((shared, first, mailbox.0.as_os_str()));
     let checkpoint_every = spec.checkpoint_every_ms.map(Duration::from_millis);
     let mut exports = ExportWatch::new(cluster, &spec.name, checkpoint_every);
     exports.update(folder, first, id);
@@ -55,11 +52,8 @@ pub fn drive(job: &mut Job, program: &Program, cluster: &Cluster, spec: &JobSpec
     loop {
         let (began, is_repeat) = (Instant::now(), job.is_catching_up());
         // Each phase takes a reduced value of the one before, which makes a barrier.
-        let mut undo = phase(kernel::UNDO);
-        if !has_old_log {
-            undo = undo.param(job.launch(&phase(kernel::CHECK))?[0]);
-        }
-        let undone = job.launch(&undo)?[0];
+        let checked = job.launch(&phase(kernel::CHECK))?[0];
+        let undone = job.launch(&phase(kernel::UNDO).param(checked))?[0];
         let opened = job.launch(&phase(kernel::OPEN).param(undone))?[0];
         let run = phase(kernel::RUN).param(budget).param(opened);
         let has_ended = job.launch(&run.overwrites(printed).reduce(Reduce::Sum))?[0];
@@ -70,9 +64,9 @@ pub fn drive(job: &mut Job, program: &Program, cluster: &Cluster, spec: &JobSpec
                 exports.update(folder, first, id);
             }
             if matches!(error, Error::Failed(_)) {
-                let texts = mailbox.iter().flat_map(|it| it.last_words(epoch));
+                let texts = mailbox.last_words(epoch).unwrap_or_default();
                 // The job's failure is what its user must hear of.
-                _ = texts.flatten().try_for_each(|it| output::show(&it));
+                _ = texts.iter().try_for_each(|it| output::show(it));
             }
         })?;
         if job.read(has_ended)?.u64() != 0 {

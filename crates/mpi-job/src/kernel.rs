@@ -1,8 +1,7 @@
 //! The built-in kernel whose residents are ranks.
 
 use std::collections::BTreeMap;
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
+use std::ffi::OsString;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
@@ -40,13 +39,13 @@ pub const RUN: u64 = 2;
 /// Adds the kernel to those that workers have.
 pub fn register(registry: &mut Registry) {
     registry.add_configured(NAME, |config| {
-        let ((program, first_job), path) =
-            postcard::take_from_bytes(config).map_err(|error| error.to_string())?;
+        let (program, first_job, mailbox): (_, _, OsString) =
+            postcard::from_bytes(config).map_err(|error| error.to_string())?;
         let host = Host::new(program).map_err(|error| Failure::from(error).on_worker())?;
         Ok(Ranks {
             host: host.into(),
             first_job,
-            mailbox: (!path.is_empty()).then(|| files::Mailbox(OsStr::from_bytes(path).into())),
+            mailbox: files::Mailbox(mailbox.into()),
             ids: OnceLock::new(),
             attempt: OnceLock::new(),
             here: Mutex::default(),
@@ -60,8 +59,7 @@ struct Ranks {
     host: Arc<Host>,
     /// The first of the jobs that have led to this one by exports.
     first_job: u64,
-    /// A job that an earlier release began has none.
-    mailbox: Option<files::Mailbox>,
+    mailbox: files::Mailbox,
     /// The id of the store of the ranks' files, and this job's in that.
     ids: OnceLock<(u64, u64)>,
     /// That store's number for this attempt, once [`UNDO`] has settled it.
@@ -123,12 +121,10 @@ impl Ranks {
             return Ok(ids);
         }
         let (mut store, mut job) = (self.first_job, lineage.job);
-        if let Some(mailbox) = &self.mailbox
-            && mailbox.is_foreign()?
-        {
+        if self.mailbox.is_foreign()? {
             // The driver's store has taken the plain id.
             (store, job) = (!store, !job);
-            mailbox.prepare_own_store(self.folder(), store, job)?;
+            self.mailbox.prepare_own_store(self.folder(), store, job)?;
         }
         Ok(*self.ids.get_or_init(|| (store, job)))
     }
@@ -148,8 +144,7 @@ impl Ranks {
     }
 
     fn start(&self, id: u32, image: &[u8]) -> Result<Process, Failure> {
-        let variables = self.mailbox.as_ref().map(|it| it.variables()).transpose()?;
-        Process::start(&self.host, id, image, &variables.unwrap_or_default())
+        Process::start(&self.host, id, image, &self.mailbox.variables()?)
     }
 
     /// Checks the image of a rank that an earlier attempt saved.
@@ -197,7 +192,7 @@ impl Ranks {
             )?;
             files::roll_back(folder, job, attempt, epoch)?;
         }
-        self.mailbox.iter().try_for_each(|it| it.take_marks(folder, job, attempt))?;
+        self.mailbox.take_marks(folder, job, attempt)?;
         Ok(files::prune(folder, job, attempt)?)
     }
 
@@ -274,8 +269,9 @@ impl Ranks {
 
     fn keep_last_words(&self, task: &Task<'_>, process: &mut Process) {
         if let Ok(printed) = self.take_printed(process, Duration::ZERO)
-            && let Some(mailbox) = self.mailbox.as_ref().filter(|_| !printed.is_empty())
-            && let Err(error) = mailbox.leave_last_words(task.iteration.0, process.rank, &printed)
+            && !printed.is_empty()
+            && let Err(error) =
+                self.mailbox.leave_last_words(task.iteration.0, process.rank, &printed)
         {
             eprintln!(
                 "the last lines of rank {} cannot reach its driver: {}",

@@ -11,7 +11,7 @@ use stencil_cli::{Shape, TemporaryCluster};
 use stencil_client::protocol::client::JobSpec;
 use stencil_client::protocol::status::JobState;
 use stencil_client::protocol::status::Role;
-use stencil_client::{self as client, Key, job_spec};
+use stencil_client::{self as client, job_spec};
 use stencil_model::{Failure, Iteration};
 
 use crate::command::program;
@@ -108,10 +108,6 @@ impl Cluster {
             seconds.map(|seconds| Some((seconds? * 1e3).round() as u64));
         spec.placement = placement.parse().map_err(pyo3::exceptions::PyValueError::new_err)?;
         Ok(Job::new(&name, blocking(|| self.cluster.open(spec))?))
-    }
-
-    fn cancel(&self, name: &str) -> PyResult<()> {
-        blocking(|| self.cluster.cancel(name, Key::Fresh))
     }
 
     fn cancel_own(&self, job: &Job) -> PyResult<()> {

@@ -421,14 +421,6 @@ impl Job {
         Ok(code.filter(|it| it.starts_with(NOTE)).map(|it| it.to_vec()).collect())
     }
 
-    /// The pieces that have `word` near their start.
-    fn pieces_with(&self, word: &[u8]) -> PyResult<Vec<Vec<u8>>> {
-        let driver = self.driver()?;
-        let code = driver.job.structure().schema().code.values();
-        let has_it = |piece: &[u8]| piece.windows(word.len()).take(128).any(|it| it == word);
-        Ok(code.filter(|it| has_it(it)).map(|it| it.to_vec()).collect())
-    }
-
     fn discard(&self, hashes: Vec<[u8; 32]>) -> PyResult<()> {
         self.call(|job| job.discard(hashes.into_iter().map(CodeHash).collect()))
     }
@@ -791,19 +783,6 @@ impl Job {
     fn note_output(&self, folder: String) -> PyResult<()> {
         self.driver()?.job.note_output(folder);
         Ok(())
-    }
-
-    /// The name and the library of each native kernel that the job has.
-    fn libraries(&self) -> PyResult<Vec<(String, Vec<u8>)>> {
-        let driver = self.driver()?;
-        let schema = driver.job.structure().schema();
-        let native =
-            schema.kernels.iter().filter(|it| matches!(it.source, KernelSource::Native(_)));
-        let named = BTreeSet::from_iter(native.filter_map(|it| Some((&it.name, it.code()?))));
-        Ok(named
-            .into_iter()
-            .map(|(name, hash)| (name.clone(), schema.code[hash].to_vec()))
-            .collect())
     }
 
     fn note_what_tasks_left(&self, files: &files::Files) -> PyResult<()> {

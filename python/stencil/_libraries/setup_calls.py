@@ -10,9 +10,6 @@ from stencil import _native
 from stencil._libraries.linking import is_fortran_runtime
 from stencil._native import Setup
 
-_SHARING = _native.NOTE + b"libraries share their files"
-"""A job of an earlier release lacks this piece, and its libraries keep their own variables."""
-
 
 class Identity(NamedTuple):
     """Tells one library from another."""
@@ -34,7 +31,6 @@ class SetupCalls:
     def __init__(self) -> None:
         self._calls: list[_Call] = []
         self._files: dict[bytes, tuple[bytes, dict[str, bytes]]] = {}
-        self._are_shared: bool | None = None
 
     def __len__(self) -> int:
         return len(self._calls)
@@ -43,23 +39,16 @@ class SetupCalls:
         """How many were made to `library` itself."""
         return sum(call.library == library for call in self._calls)
 
-    def add(self, library: Identity, shipped: bytes, call: Setup) -> None:
-        """Notes a call to `library`, which the job has as the code `shipped`."""
+    def add(self, library: Identity, call: Setup) -> None:
+        """Notes a call to `library`."""
         libraries = [*dict.fromkeys([*(it.library for it in self._calls), library])]
-        self._calls.append(_Call(library, call, call.of_sibling(shipped, libraries.index(library))))
-
-    def note_library(self, job: _native.Job, shipped: bytes) -> None:
-        """Call this before `before`. The first library with other files decides for the job."""
-        if self._are_shared is None and self._files_of(shipped)[1]:
-            is_recorded = job.is_catching_up() and job.has_piece(shipped)
-            self._are_shared = job.has_piece(_SHARING) or not is_recorded
-            if self._are_shared:
-                job.ship(_SHARING)
+        for_others = call.of_sibling(library.code, libraries.index(library))
+        self._calls.append(_Call(library, call, for_others))
 
     def before(self, library: Identity) -> list[Setup]:
         """Those that a kernel of `library` follows, in order."""
         group, others = [library], {it.library for it in self._calls} - {library}
-        for member in group if self._are_shared else ():
+        for member in group:
             siblings = {it for it in others if self._share_a_file(member.code, it.code)}
             group += siblings
             others -= siblings

@@ -130,7 +130,7 @@ impl Cluster {
 
     /// Starts a job whose driver the cluster runs, and runs again if it dies.
     pub fn submit(&self, spec: JobSpec, driver: Driver, key: Key) -> Result<()> {
-        let spec = spec::with_umask(spec::with_plain_cap(spec));
+        let spec = spec::with_umask(spec);
         self.apply(key, |key| Request::Submit { key, spec, driver })
     }
 
@@ -180,8 +180,7 @@ impl Cluster {
         driver: Option<Driver>,
         key: Key,
     ) -> Result<()> {
-        let (spec, origin) =
-            (spec::with_umask(spec::with_rerun(spec::with_plain_cap(spec))), Box::new(origin));
+        let (spec, origin) = (spec::with_umask(spec::with_rerun(spec)), Box::new(origin));
         self.apply(key, |key| Request::Resume { key, spec, origin, driver })
     }
 

@@ -64,8 +64,3 @@ pub(super) fn earlier_submission(spec: &JobSpec) -> Option<(JobId, MachineName)>
         std::env::var("STENCIL_JOB_NUMBER").ok().is_none_or(|it| matches!(&*it, "" | "1"));
     submission(spec.first_jobs_name().filter(|_| is_first)?)
 }
-
-/// A request with no cap stays as earlier releases made it, so that its key can be repeated after an upgrade.
-pub(super) fn with_plain_cap(spec: JobSpec) -> JobSpec {
-    JobSpec { is_cap_firm: spec.is_cap_firm && spec.work_lost_max_ms.is_some(), ..spec }
-}
