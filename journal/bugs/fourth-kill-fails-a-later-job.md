@@ -6,6 +6,7 @@ Found by an independent tester (a model), on every kind of job and fault togethe
 
 **Cause.** Kills after a script's first job are counted, so that one which always dies there is not run for ever. Nothing reset the count.
 
-**Fix.** It begins again whenever one of the script's later jobs has logged more blocks since the last run ended. A first attempt counted statements, but each rerun adds one, so a script that always died was run for ever.
+**A fix that is held back,** with [the records of later jobs](rerun-repeats-a-later-job.md) on which it rests. It is in commit 4c9c93ad, and its test is expected to fail.
+The count begins again whenever one of the script's later jobs has logged more blocks since the last run ended. A first attempt counted statements, but each rerun adds one, so a script that always died was run for ever.
 
 **Test.** `python/tests/test_kills_in_later_jobs.py`.

@@ -554,8 +554,6 @@ class Job(JobCore):
             raise
         naming.note_finished(self.name)
         self._leave(None)
-        if following := naming.name_to_repeat(self.name):
-            files.protect_next_job(following)
 
     def _flush_outputs(self) -> None:
         """A job that fails here has dropped nothing from any of them."""

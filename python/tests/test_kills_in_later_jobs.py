@@ -29,10 +29,11 @@ def submit(cluster: Cluster, folder: Path, how: str) -> str:
     return folder.name
 
 
-def test_five_kills_do_not_fail_it(cluster: Cluster, tmp_path: Path) -> None:
-    name = submit(cluster, tmp_path, "once")
-    cluster.run("wait", name)
-    assert "the answer is 6.0" in cluster.run("logs", name)[0]
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Submitted script with several jobs")
+def test_five_kills_do_not_fail_it(own_cluster: Cluster, tmp_path: Path) -> None:
+    name = submit(own_cluster, tmp_path, "once")
+    own_cluster.run("wait", name)
+    assert "the answer is 6.0" in own_cluster.run("logs", name)[0]
     assert len([*tmp_path.glob(".stencil-killed*")]) == 5
 
 

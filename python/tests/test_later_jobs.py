@@ -74,6 +74,12 @@ def records() -> list[float]:
     return [xarray.open_zarr(f"year{year}", chunks=None).u.values[0, 0, 0] for year in range(3)]
 
 
+repeated = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Submitted script with several jobs"
+)
+
+
+@repeated
 @pytest.mark.parametrize("point", ["2", "end"])
 def test_a_rerun_does_not_repeat_a_later_job_over_its_files(cluster: Cluster, point: str) -> None:
     name = submit(cluster, "tally", f"kill {point}")
@@ -83,7 +89,9 @@ def test_a_rerun_does_not_repeat_a_later_job_over_its_files(cluster: Cluster, po
     assert jobs_of(cluster, name) == [name, f"{name}-2", f"{name}-3"]
 
 
-@pytest.mark.parametrize("also", ["", "clear 1", "clear 2"])
+@pytest.mark.parametrize(
+    "also", [*(pytest.param(it, marks=repeated) for it in ("", "clear 1")), "clear 2"]
+)
 def test_nor_over_its_output_which_it_cannot_clear(cluster: Cluster, also: str) -> None:
     """Before the last year, one that updates nothing is computed again."""
     how = ["skip 1", "clear 1"] * (also == "clear 2")
@@ -129,6 +137,7 @@ print("seen", *seen)
 """
 
 
+@repeated
 def test_one_that_reads_such_a_jobs_file_does_not_find_a_later_version(cluster: Cluster) -> None:
     Path("model.py").write_text(SHARING % ("", "seen.append(go(look, 0))"))
     cluster.run("wait", name := submit(cluster))
@@ -136,7 +145,7 @@ def test_one_that_reads_such_a_jobs_file_does_not_find_a_later_version(cluster: 
     assert np.load("tally0.npy") == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Files between later jobs")
+@repeated
 def test_but_it_is_computed_again_if_there_is_none(cluster: Cluster) -> None:
     member = "go(lambda u: (look(u), np.save(f'{here}/own.npy', u[0]))[0], year)"
     archive = f"{member}; os.replace(here + '/own.npy', f'{{here}}/year{{year}}.npy')"
@@ -146,13 +155,11 @@ def test_but_it_is_computed_again_if_there_is_none(cluster: Cluster) -> None:
     assert [np.load(f"{it}.npy") for it in ("year1", "year2", "tally0")] == [6, 7, 1]
 
 
-@pytest.mark.parametrize(
-    ("copy", "code"), [("shutil.copy(*{})", 1), ("os.system('cp %s %s' % {})", 0)]
-)
-def test_nor_does_the_script_archive_one(cluster: Cluster, copy: str, code: int) -> None:
+@pytest.mark.parametrize("copy", ["shutil.copy(*{})", "os.system('cp %s %s' % {})"])
+def test_nor_does_the_script_archive_one(cluster: Cluster, copy: str) -> None:
     names = "(f'{here}/last.npy', f'{here}/year{year}.npy')"
     Path("model.py").write_text(SHARING % ("", copy.format(names)))
-    cluster.run("wait", submit(cluster), code=code)
+    cluster.run("wait", submit(cluster))
     assert [np.load(f"year{year}.npy") for year in (1, 2)] == [1, 2]
 
 
@@ -202,7 +209,6 @@ def look"""
     assert [xarray.load_dataset(f"year{year}.nc").year for year in (1, 2)] == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Files between later jobs")
 def test_the_script_may_prepare_the_file_that_one_updates(cluster: Cluster) -> None:
     Path("model.py").write_text(SHARING % ("np.save(f'{here}/tally0.npy', 0)", ""))
     cluster.run("wait", submit(cluster))
@@ -214,12 +220,16 @@ def test_a_new_submission_under_the_name_runs_all_its_jobs(cluster: Cluster) -> 
     assert [np.load(f"tally{year}.npy") for year in range(3)] == [10, 20, 30]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Cancel in a second job")
 def test_a_submission_is_cancelled_by_its_name_during_a_later_job(cluster: Cluster) -> None:
     name = submit(cluster, "wait 1")
     wait_for(Path("waiting").exists)
-    cluster.run("cancel", name)
-    Path("go").touch()
-    assert "cancelled" in cluster.run("wait", name, code=1)[1]
+    try:
+        cluster.run("cancel", name)
+    finally:
+        Path("go").touch()
+        errors = cluster.run("wait", name, code=1)[1]
+    assert "cancelled" in errors
     assert cluster.job(f"{name}-2")["state"] == "cancelled"
     assert jobs_of(cluster, name) == [name, f"{name}-2"]
 

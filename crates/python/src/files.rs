@@ -149,19 +149,10 @@ impl Handler for Guard {
     }
 }
 
-fn results_of(cluster: PathBuf, name: &str, is_repeated: bool) -> PyResult<Results> {
-    blocking(|| {
-        let cluster = client::Cluster::connect(cluster)?;
-        cluster.with_interrupt(crate::convert::on_signal()).results(name, is_repeated)
-    })
-}
-
 #[derive(Default)]
 struct Uses {
     /// They protect the results of the jobs that the script may be about to open.
     before_job: Vec<Arc<FileWatch>>,
-    /// Whether those jobs come after one that the script has finished.
-    is_between_jobs: bool,
     /// What the tasks of its finished jobs last left in each file, if an earlier run launched them.
     left_by_jobs: BTreeMap<String, Option<Version>>,
     /// The exported results that Python code has opened in a way that keeps their contents.
@@ -262,16 +253,7 @@ impl Uses {
         let differs = |left: Version| (TOOLS.version)(path).is_some_and(|it| !it.agrees_with(left));
         // An open job's tasks may have written it again.
         let left = self.left_by_jobs.get(path).filter(|_| self.watches().next().is_none());
-        self.is_between_jobs
-            && (self.before_job.iter().any(|it| it.has_written(path))
-                || left.copied().flatten().is_some_and(differs))
-            && exists(path)
-    }
-
-    fn protect_before_job(&mut self, results: Results) {
-        let watch = FileWatch::default();
-        watch.protect(results);
-        self.before_job.push(watch.into());
+        left.copied().flatten().is_some_and(differs) && exists(path)
     }
 
     fn protectors(&self) -> impl Iterator<Item = Arc<FileWatch>> {
@@ -569,19 +551,13 @@ impl Files {
 
     /// Protects the results of a job until it is opened.
     fn protect(&self, cluster: PathBuf, name: &str, is_repeated: bool) -> PyResult<()> {
-        let results = results_of(cluster, name, is_repeated)?;
+        let results = blocking(|| {
+            let cluster = client::Cluster::connect(cluster)?;
+            cluster.with_interrupt(crate::convert::on_signal()).results(name, is_repeated)
+        })?;
         let mut uses = self.shared.lock();
         uses.finished = is_repeated.then(|| results.clone());
-        uses.protect_before_job(results);
-        Ok(())
-    }
-
-    /// Protects the results of the job that a repeated script will open next, which may have finished.
-    fn protect_next(&self, cluster: PathBuf, name: &str) -> PyResult<()> {
-        let results = results_of(cluster, name, true)?;
-        let mut uses = self.shared.lock();
-        uses.protect_before_job(results);
-        uses.is_between_jobs = true;
+        uses.before_job.push_mut(Arc::default()).protect(results);
         Ok(())
     }
 

@@ -27,7 +27,6 @@ _UNFINISHED = "STENCIL_UNFINISHED"
 _UNORDERED = 0
 """The number of a job that has no place among its script's, since several processes open those."""
 _named, _counting = 0, threading.Lock()
-_is_rerun = False
 _reserved: dict[str, socket.socket] = {}
 _managers: set[tuple[int, ...]] = set()
 """The identities of the children that `multiprocessing` has started as managers."""
@@ -79,19 +78,8 @@ def name_job(asked: str | None, is_reference: bool) -> Naming:
     return Naming(asked or f"{script or 'python'}-{secrets.token_hex(3)}", number, asked)
 
 
-def name_to_repeat(name: str) -> str | None:
-    """What the job after `name` will be called, if this is a rerun of a submitted script."""
-    given = os.environ.get("STENCIL_JOB", "")
-    counted = re.fullmatch(rf"{re.escape(given)}(?:-(\d+))?", name)
-    if not (counted and _is_rerun and "STENCIL_SUBMISSION" in os.environ):
-        return None
-    return f"{given}-{int(counted[1] or 1) + 1}"
-
-
 def note_opened(naming: Naming, job: _native.Job) -> None:
     """An export may not say which job it is of, or the script may have gained jobs since."""
-    global _is_rerun
-    _is_rerun |= job.is_catching_up()
     if not (place := job.exported_place()):
         return
     name, number, asked, is_legacy = place

@@ -57,8 +57,6 @@ _outputs: dict[_native.Job, tuple[tuple[Path, Callable[[str], bool] | None], ...
 _has_unheard_code = _has_started_program = False
 _is_protecting = False
 """Whether it protects the results of jobs that it may continue, until the script opens one."""
-_is_next_protected = False
-"""The same between two jobs of a submitted script."""
 _guards: list[Guard] = []
 """What keeps other code than Python's from those results meanwhile, or fences it later."""
 _may_be_replaced = False
@@ -144,17 +142,9 @@ def observe() -> None:
     listen()
 
 
-def protect_next_job(name: str) -> None:
-    """Call it between two jobs of a submitted script that is run again."""
-    global _is_next_protected
-    with unobserved():
-        _files.protect_next(os.environ["STENCIL_CLUSTER"], name)
-    _is_next_protected = True
-
-
 def follow(job: _native.Job, name: str, trail: Path | None) -> None:
     """Call it as soon as a job has been opened, with its trail's folder if it can be rerun."""
-    global _is_protecting, _is_next_protected, _may_be_replaced
+    global _is_protecting, _may_be_replaced
     listen()
     _lift_guards()
     if not _jobs:
@@ -168,8 +158,8 @@ def follow(job: _native.Job, name: str, trail: Path | None) -> None:
             "the script was not allowed to clear. Give it another folder, or end that job with "
             "`stencil cancel`, and run the script again. `stencil jobs` lists it"
         )
-    was_protected = _is_protecting or _is_next_protected or name == os.environ.get("STENCIL_JOB")
-    _is_protecting = _is_next_protected = False
+    was_protected = _is_protecting or name == os.environ.get("STENCIL_JOB")
+    _is_protecting = False
     job.watch_files(_files, was_protected, [*changes().items()], since_ms, trail)
     if since_ms and (_has_started_program or _has_unheard_code) and job.is_catching_up():
         with unobserved():

@@ -108,12 +108,11 @@ impl Cluster {
     pub fn open(&self, spec: JobSpec) -> Result<Job> {
         let (expected, driver, name) = (spec.iterations, Key::Fresh.resolve(), spec.name.clone());
         let spec = spec::with_umask(spec::with_environment(spec));
-        let has_epilogue = spec.has_epilogue;
-        let is_submitted = spec.submission.is_some() && spec::earlier_submission(&spec).is_none();
+        let is_submitted = spec.submission.is_some();
         let (reply, connection) = self.ask_as_driver(&name, Request::Open(driver, spec))?;
         let Reply::Opened(opened) = reply else { return Err(unexpected(&reply)) };
         let claim = Claim { job: opened.job, driver, name };
-        let remote = Remote::start(self, claim, opened, connection, is_submitted, has_epilogue);
+        let remote = Remote::start(self, claim, opened, connection, is_submitted);
         let job = Job::over(Box::new(remote));
         job.monitor().expect(expected);
         Ok(job)

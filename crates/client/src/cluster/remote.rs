@@ -55,7 +55,6 @@ impl Remote {
         mut opened: Opened,
         connection: Connection,
         is_submitted: bool,
-        has_epilogue: bool,
     ) -> Self {
         let link = Arc::new(Link::default());
         link.session.lock().set_memory_limit(stencil_forensics::cgroup::memory_limit());
@@ -74,7 +73,7 @@ impl Remote {
             reports_failure: Cell::new(!is_submitted),
             opened,
             link,
-            keeps_last_fetch: has_epilogue,
+            keeps_last_fetch: is_submitted,
             _guard_mark: GuardMark::if_guarded(is_submitted),
             is_finishing: false,
             interrupter: cluster.interrupter.clone(),

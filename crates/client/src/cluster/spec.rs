@@ -19,7 +19,6 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
 /// Fills in what `spec` leaves open from the variables that `stencil run`, nodes and batch scripts set.
 pub(super) fn with_environment(spec: JobSpec) -> JobSpec {
     let submission = spec.submission.clone().or_else(|| submission(&spec.name));
-    let submission = submission.or_else(|| earlier_submission(&spec));
     let grace_s = || std::env::var("STENCIL_DRIVER_GRACE").ok()?.parse::<f64>().ok();
     let driver_grace_ms = spec.driver_grace_ms.or_else(|| Some((grace_s()? * 1e3) as u64));
     let debug_folder = spec.debug_folder.clone().or(std::env::var("STENCIL_DEBUG_FOLDER").ok());
@@ -56,11 +55,4 @@ pub(super) fn submission(name: &str) -> Option<(JobId, MachineName)> {
     let submission = std::env::var("STENCIL_SUBMISSION").ok()?;
     let (job, machine) = submission.split_once('@')?;
     Some((JobId(job.parse().ok()?), MachineName(machine.to_owned())))
-}
-
-/// The same, if that is the first job of the script, and `spec` is of a later one.
-pub(super) fn earlier_submission(spec: &JobSpec) -> Option<(JobId, MachineName)> {
-    let is_first =
-        std::env::var("STENCIL_JOB_NUMBER").ok().is_none_or(|it| matches!(&*it, "" | "1"));
-    submission(spec.first_jobs_name().filter(|_| is_first)?)
 }

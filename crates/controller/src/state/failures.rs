@@ -17,8 +17,7 @@ impl State {
         let (Request::Open(_, spec) | Request::Submit { spec, .. }) = request else {
             return Ok(());
         };
-        let is_submitted = spec.submission.is_some() && self.first_job_of(spec).is_none();
-        let (name, may_begin) = (&spec.name, !spec.is_rerun && !is_submitted);
+        let (name, may_begin) = (&spec.name, !spec.is_rerun && spec.submission.is_none());
         let Some(job) = self.named(name).filter(|_| may_begin) else { return Ok(()) };
         let Some(Outcome::Failed(failure)) = job.outcome() else { return Ok(()) };
         let is_kept = self.shelved(job.id).is_some();

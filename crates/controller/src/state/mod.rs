@@ -8,7 +8,7 @@ mod invariants;
 mod job;
 mod job_ids;
 mod keys;
-mod later_jobs;
+mod made_names;
 mod parts;
 mod requests;
 mod shelf;
@@ -260,8 +260,7 @@ impl State {
             && let Some(job) = self.live.remove(&id)
         {
             self.shelve(&job, cx);
-            let needs_record = self.cannot_be_recomputed(&job);
-            self.ended.push_back(Arc::new(job.retire(needs_record, cx)));
+            self.ended.push_back(Arc::new(job.retire(cx)));
             self.forget_ended();
         }
     }

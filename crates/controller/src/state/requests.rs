@@ -80,7 +80,22 @@ impl State {
             }
         };
         match request {
-            Request::Open(_, spec) => return Ok(Some(Answer::Opened(self.open(key, spec, cx)?))),
+            Request::Open(_, spec) => {
+                check_spec(&spec)?;
+                self.check_submission(&spec)?;
+                if let Some(job) =
+                    spec.submission.as_ref().and_then(|it| self.held_for_script(it.0))
+                {
+                    job.open(key, spec, cx);
+                    return Ok(Some(Answer::Opened(job.id)));
+                }
+                let id = match self.live_job(&spec.name) {
+                    Ok(job) => job.check_place_in_script(&spec).map(|()| job.id)?,
+                    Err(_) => self.create(Job::new(self.next_job, spec.clone(), cx))?,
+                };
+                self.change_job(id, cx, |job, cx| job.open(key, spec, cx));
+                return Ok(Some(Answer::Opened(id)));
+            }
             Request::Submit { spec, driver, .. } => {
                 check_spec(&spec)?;
                 let id = match self.live_job(&spec.name) {
@@ -93,11 +108,6 @@ impl State {
             }
             Request::Cancel(_, name) => match self.live_job(&name).map(|job| job.id) {
                 Ok(id) => self.change_job(id, cx, |job, cx| job.end(Outcome::Cancelled, cx)),
-                Err(_) if !self.live_later_jobs(&name).is_empty() => {
-                    for id in self.live_later_jobs(&name) {
-                        self.change_job(id, cx, |job, cx| job.end(Outcome::Cancelled, cx));
-                    }
-                }
                 Err(_) if self.discard_shelved(&name, cx) => {
                     self.named(&name).map(|job| job.id).inspect(|&id| self.note_failure_heard(id));
                 }
@@ -136,30 +146,6 @@ impl State {
             _ => {} // A leader logs no other kind.
         }
         Ok(Some(Answer::Accepted))
-    }
-
-    /// Gives a driver its job, which is made if need be.
-    fn open(&mut self, key: RetryKey, spec: JobSpec, cx: &mut Applying) -> Result<JobId, Refusal> {
-        check_spec(&spec)?;
-        let first = self.first_job_of(&spec);
-        self.check_submission(&spec, first.is_some())?;
-        let finished = match first {
-            Some(first) => self.finished_later_job(first, &spec.name),
-            None => spec.submission.as_ref().map(|it| it.0),
-        };
-        if let Some(job) = finished.and_then(|id| self.held_for_script(id)) {
-            job.open(key, spec, first.is_some(), cx);
-            return Ok(job.id);
-        }
-        let id = match self.live_job(&spec.name) {
-            Ok(job) => job.check_place_in_script(&spec).map(|()| job.id)?,
-            Err(_) => {
-                first.into_iter().for_each(|first| self.drop_records_after(first, &spec, cx));
-                self.create(Job::new(self.next_job, spec.clone(), cx))?
-            }
-        };
-        self.change_job(id, cx, |job, cx| job.open(key, spec, first.is_some(), cx));
-        Ok(id)
     }
 
     /// Makes a job that waits for its driver, which will have the workers load the export.
@@ -201,16 +187,12 @@ impl State {
 
     /// A submitted driver may be slow to start, or be started by a deposed leader. It must not
     /// begin its job anew, or take it from its successor.
-    fn check_submission(&self, spec: &JobSpec, is_later: bool) -> Result<(), Refusal> {
+    fn check_submission(&self, spec: &JobSpec) -> Result<(), Refusal> {
         let Some((id, machine)) = &spec.submission else { return Ok(()) };
         let is_open = |job: &&Job| {
             job.outcome().is_none() || (job.can_repeat_script() && job.spec.name == spec.name)
         };
-        let job = match self.job(*id).filter(|job| is_later || is_open(job)) {
-            Some(job) => job,
-            None if is_later => return Ok(()),
-            None => return Err(Refusal::Ended(spec.name.clone())),
-        };
+        let job = self.job(*id).filter(is_open).ok_or_else(|| Refusal::Ended(spec.name.clone()))?;
         let is_host = job.drivers.host.as_ref() == Some(machine);
         if is_host { Ok(()) } else { Err(Refusal::Replaced(spec.name.clone())) }
     }

@@ -68,7 +68,7 @@ pub struct JobSpec {
     /// The size of the pages in which its [record](crate::record) moves to the machines' stores.
     pub record_page_bytes: u32,
     /// For a driver that the cluster runs, the job that it was started for, and where. It can open
-    /// that job and its script's later ones, but only while its machine is the host.
+    /// no other job, and that one only while its machine is the job's host.
     pub submission: Option<(JobId, MachineName)>,
     /// Whether the driver is run again after a kill. If the job has ended meanwhile, the driver is
     /// refused, and does not begin a new job over the results of that one.

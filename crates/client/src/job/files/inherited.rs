@@ -69,9 +69,11 @@ impl Job {
     /// A log has no such version, and counts as gone if another job has begun to add to it since.
     pub fn left_by_earlier_tasks(&mut self) -> Vec<(String, Option<Version>)> {
         self.learn_of_files();
+        let end = self.backend.as_ref().map(|it| it.past().end.record);
         let super::Files { known, watch, updates, .. } = &self.files;
         let left = |path: &String| {
-            let is_gone = || !known.path(path).is_written && updates.is_taken_over(path);
+            let uses = known.path(path);
+            let is_gone = || !uses.is_written && uses.changed < end && updates.is_taken_over(path);
             watch.inherited.unchanged(path).or_else(|| is_gone().then_some(Version::Absent))
         };
         let changed = known.paths().filter(|it| known.path(it).changed.is_some());

@@ -187,15 +187,6 @@ impl FileWatch {
             || is_below(ResultKind::Forgotten) && !results.contains_key(path)
     }
 
-    /// Whether the job's tasks or one of its outputs have written the file at `path`.
-    pub fn has_written(&self, path: &str) -> bool {
-        let results = self.results.lock();
-        results.get(path) == Some(&ResultKind::OfTask)
-            || folders_above(path)
-                .chain([path])
-                .any(|it| results.get(it) == Some(&ResultKind::Tree))
-    }
-
     /// Whether it is a result of a task that `path` exists, or that it does not.
     pub fn is_settled_by_task(&self, path: &str) -> bool {
         self.results.lock().get(path) == Some(&ResultKind::OfTask)

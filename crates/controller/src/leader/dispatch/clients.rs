@@ -95,7 +95,7 @@ impl Leader {
             Request::Results { name, is_repeated } => {
                 let job = state.named(&name).filter(|job| is_repeated || job.outcome().is_none());
                 let job = job.or_else(|| state.earlier_job(&name));
-                Some(Reply::Results(job.map(|job| state.results_from(job)).unwrap_or_default()))
+                Some(Reply::Results(job.map(|job| job.results()).unwrap_or_default()))
             }
             Request::Why(name) => {
                 let job = named(name)?;

@@ -104,10 +104,7 @@ impl Leader {
         };
         let (led, now, out) = (self.jobs.touch(id), self.now.ms, &mut self.out);
         match end {
-            Some(end) => {
-                led.hosting.follow_later_jobs(state, job);
-                led.hosting.on_ended(job, end, &led.driver, &self.registry, now, out);
-            }
+            Some(end) => led.hosting.on_ended(job, end, &led.driver, &self.registry, now, out),
             None => led.hosting.on_earlier_success(job, out),
         }
     }

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use stencil_protocol::MachineName;
 use stencil_protocol::client::{Outcome, RetryKey};
 use stencil_protocol::environment::Variables;
 use stencil_protocol::node::{DriverEnd, DriverRefusal, ToNode};
 use stencil_protocol::status::ScriptState;
-use stencil_protocol::{JobId, MachineName};
 
 use super::Driver;
 use crate::State;
@@ -41,8 +41,6 @@ pub struct Hosting {
     /// Since when the script of a finished job has been missing, and how often it was killed.
     missing_since_ms: Option<u64>,
     epilogue_kills: u32,
-    /// How many blocks each of its live later jobs had logged when the last run ended.
-    later_logged: Vec<(JobId, u64)>,
 }
 
 /// The verdict on a driver that ended after its job's last statement. A kill from outside is none.
@@ -85,7 +83,6 @@ impl Hosting {
         now: Clock,
         out: &mut Output,
     ) {
-        self.follow_first_job(state, job, out);
         let submitted = job.drivers.submitted.as_ref().filter(|_| !job.exports.is_importing);
         let (Some(submitted), now_ms) = (submitted, now.ms) else { return };
         let is_finishing = match job.is_parked() {
@@ -133,13 +130,6 @@ impl Hosting {
         }
     }
 
-    /// Tells a later job of a submitted script once that will not be run again.
-    pub fn follow_first_job(&mut self, state: &State, job: &Job, out: &mut Output) {
-        if state.has_outlived_its_script(job) && out.is_applied(self.proposal) {
-            self.proposal = out.propose(Op::ScriptEnded { job: job.id, end: ScriptState::Missing });
-        }
-    }
-
     /// Call it before the driver's statements are logged, since the last may be among them.
     pub fn allow_parking(&mut self, job: &Job, out: &mut Output) {
         let is_due = job.outcome().is_none() && job.has_epilogue_ahead() && !job.drivers.may_park;
@@ -159,16 +149,6 @@ impl Hosting {
             return false;
         }
         now.ms >= *self.missing_since_ms.get_or_insert(now.ms) + now.timeouts.suspicion_ms()
-    }
-
-    /// Call it when the driver has ended. Earlier kills are forgiven if a later job has got further.
-    pub fn follow_later_jobs(&mut self, state: &State, job: &Job) {
-        let later = state.live.values().filter(|it| it.first_job() == Some(job.id));
-        let logged = Vec::from_iter(later.map(|it| (it.id, it.history.head.blocks)));
-        if logged.iter().any(|it| !self.later_logged.contains(it)) {
-            self.epilogue_kills = 0;
-        }
-        self.later_logged = logged;
     }
 
     /// The driver has ended on the job's host.

@@ -433,15 +433,11 @@ impl Job {
         job
     }
 
-    /// Releases the workers of an ended job, and drops all that nobody will ask for. A script's later
-    /// job keeps its record for a rerun only if it `needs_record`.
-    pub(super) fn retire(mut self, needs_record: bool, cx: &mut Applying) -> Self {
+    /// Releases the workers of an ended job, and drops all that nobody will ask for.
+    pub(super) fn retire(mut self, cx: &mut Applying) -> Self {
         let (last_status, allocation) = (Some(Box::new(self.status())), self.allocation.retire());
         self.release_all(cx);
         let has_finished = self.outcome() == Some(&Outcome::Finished);
-        if self.first_job().is_some() && !needs_record {
-            self.spec.submission = None;
-        }
         let keeps_record = has_finished && self.is_driver_catching_up();
         let has_script = has_finished && self.drivers.script == Some(ScriptState::Running);
         let is_record_whole =

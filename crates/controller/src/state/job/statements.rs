@@ -33,8 +33,7 @@ impl Job {
 
     /// Whether a submitted script is running, which may have work left when the job has finished.
     pub fn has_epilogue_ahead(&self) -> bool {
-        (self.spec.has_epilogue && self.drivers.script == Some(ScriptState::Running))
-            || self.first_job().is_some()
+        self.spec.has_epilogue && self.drivers.script == Some(ScriptState::Running)
     }
 
     /// Whether its last statement is committed, and yet it has not ended, since it was parked.
@@ -170,16 +169,13 @@ impl Job {
 
     pub fn end_script(&mut self, end: ScriptState, cx: &Applying) {
         self.drivers.end_script(end);
-        self.spec.submission = None;
         if self.is_parked() {
             self.end(Outcome::Finished, cx);
         }
     }
 
-    /// `is_later` if the driver was submitted for an earlier job of its script.
-    pub fn open(&mut self, key: RetryKey, spec: JobSpec, is_later: bool, cx: &mut Applying) {
-        let is_submitted = spec.submission.is_some() && !is_later;
-        self.spec.submission = spec.submission.filter(|_| is_later);
+    pub fn open(&mut self, key: RetryKey, spec: JobSpec, cx: &mut Applying) {
+        let is_submitted = spec.submission.is_some();
         if self.drivers.key.is_none() {
             // A submitted job first hears from its driver here. What the submitter set stands.
             let asked = &self.spec;
@@ -203,7 +199,7 @@ impl Job {
                     .as_ref()
                     .and(asked.debug_folder.clone())),
                 name: spec.name,
-                submission: asked.submission.clone(),
+                submission: None,
                 is_rerun: false,
                 number_in_script: spec.number_in_script,
                 name_in_script: spec.name_in_script,

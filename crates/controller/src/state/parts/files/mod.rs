@@ -355,19 +355,6 @@ impl Ledger {
         self.paths.histories_mut().for_each(|history| history.end_driver_at(place));
     }
 
-    /// Whether the job, if it were run anew, would find a file as its own tasks have changed it.
-    pub fn has_updated_files(&self) -> bool {
-        self.paths.histories().any(|history| history.is_updated_by_tasks())
-    }
-
-    /// Whether its tasks have depended on a file that those of `other` have changed.
-    pub fn has_read_results_of(&self, other: &Self) -> bool {
-        let mut read = self.paths.remembered().filter(|it| it.1.carried.first_found().is_some());
-        read.any(|(path, _)| {
-            other.paths.get(path).is_some_and(|it| it.task_uses().changed.is_some())
-        })
-    }
-
     /// Whether the tasks from `place` on can run again with the files as they are now.
     pub fn can_repeat_from(&self, place: u64) -> bool {
         self.paths.histories().all(|history| history.can_repeat_from(place))

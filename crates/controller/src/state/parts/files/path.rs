@@ -242,12 +242,6 @@ impl PathHistory {
         }
     }
 
-    /// Whether tasks have read what was there before them, and changed it.
-    pub fn is_updated_by_tasks(&self) -> bool {
-        let is_changed = self.place_of(Deed::Write).or(self.place_of(Deed::Add)).is_some();
-        is_changed && self.carried.first_found().is_some()
-    }
-
     /// Whether a task has written it after an earlier block had.
     pub fn is_rewritten_by_tasks(&self) -> bool {
         self.place_of(Deed::Write).is_some_and(|it| self.carried.was_changed_by(it))
