@@ -37,6 +37,8 @@ class Author:
     """The job whose export it began from, until it has all the records from before that."""
     parted: int | None = None
     """The parent's records of this iteration and later ones are not this job's."""
+    finished: int = 0
+    """How many records it had when it finished. Only `overwrite` lets another job withdraw one."""
 
 
 @dataclass

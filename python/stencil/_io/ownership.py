@@ -78,6 +78,10 @@ class Claim:
                 stored = Contents.read(self._root, group, own.arrays)
                 meaning.check_same(self._root, stored, self._contents)
             self.manifest = own
+            # Only a job that finishes removes the workspace. Earlier releases left no other sign.
+            for author in () if folders else own.jobs.values():
+                if own.tenure in author.tenures:
+                    author.finished = own.shown
         elif found and self._has_irreplaceable_records(found):
             raise BadInput(
                 f"{self._root} holds this run's records from before the export, but the exported "

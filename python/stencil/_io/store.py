@@ -78,6 +78,8 @@ class Store:
         self._lock = threading.Lock()
         self._arrays, self._metadata = contents.arrays, contents.metadata()
         self._growing = [name for name in contents.arrays if name not in contents.coords]
+        self._keeps_description = False
+        """Whether the coordinates and attributes are still those of another job that finished."""
         with self._explained():
             self._inspect()
 
@@ -119,22 +121,29 @@ class Store:
             if manifest.given_start is None or not is_continued:
                 manifest.given_start = self._contents.given_start
             manifest.admit(self._newcomer.job, self._newcomer.driver, self.heir)
-            manifest.arrays = self.in_order(self._arrays)
-            manifest.layout = layout_digest(self._metadata)
-            manifest.levels = digest(self._contents.levels)
-            for name in self._growing:
-                (self._root / name / "c").mkdir(parents=True, exist_ok=True)
-            for name in self._contents.coords:
-                key, content = self._contents.coordinate_file(name)
-                (self._root / key).parent.mkdir(parents=True, exist_ok=True)
-                self._drafts.write(key, content)
-                sync(self._root / name / "c")
-                self._drafts.write(f"{name}/zarr.json", json.dumps(self._metadata[name]).encode())
-            self._show(manifest)
-            # Coordinates are not in the job's record, so this driver's may be other ones.
-            self._delete_arrays(self._claim.arrays - wanted)
-            self._drafts.delete(self._root / self.workspace / CHANGING)
-            sync_ancestors(self._root)
+            # This job may yet be refused, and must then have relabelled nothing.
+            self._keeps_description = 0 < manifest.shown <= self._protected
+            (self._show if self._keeps_description else self._describe)(manifest)
+
+    def _describe(self, manifest: Manifest) -> None:
+        """Gives the store this script's coordinates and attributes, and this manifest."""
+        self._keeps_description = False
+        manifest.arrays = self.in_order(self._arrays)
+        manifest.layout = layout_digest(self._metadata)
+        manifest.levels = digest(self._contents.levels)
+        for name in self._growing:
+            (self._root / name / "c").mkdir(parents=True, exist_ok=True)
+        for name in self._contents.coords:
+            key, content = self._contents.coordinate_file(name)
+            (self._root / key).parent.mkdir(parents=True, exist_ok=True)
+            self._drafts.write(key, content)
+            sync(self._root / name / "c")
+            self._drafts.write(f"{name}/zarr.json", json.dumps(self._metadata[name]).encode())
+        self._show(manifest)
+        # Coordinates are not in the job's record, so this driver's may be other ones.
+        self._delete_arrays(self._claim.arrays - {*self._arrays})
+        self._drafts.delete(self._root / self.workspace / CHANGING)
+        sync_ancestors(self._root)
 
     def publish(self, records: int) -> None:
         """Shows this job's first records, which are committed and in the workspace."""
@@ -237,12 +246,16 @@ class Store:
     def end_at(self, records: int) -> None:
         """Shows no more than a finished job's `records`. Another job may have gone further."""
         with self._lock, self._explained():
+            self._check_unprotected(records, f"ends with only {records}")
             # What other jobs have left in the workspace is about to be removed.
             manifest = deepcopy(self.manifest)
+            manifest.jobs[self._newcomer.job].finished = records
             for author in manifest.jobs.values():
                 while author.records < records and self._is_repeated(author.records, author):
                     author.records += 1
-            if manifest != self.manifest:
+            if self._keeps_description:
+                self._describe(manifest)
+            elif manifest != self.manifest:
                 self._show(manifest)
             if records < self.manifest.shown:
                 self._withdraw(records)
@@ -266,6 +279,22 @@ class Store:
     @property
     def _own(self) -> Author:
         return self.manifest.jobs[self._newcomer.job]
+
+    @property
+    def _protected(self) -> int:
+        """So many of the first records are the results of other jobs that have finished."""
+        own, authors = f"{self._newcomer.job}/", self.manifest.jobs.items()
+        counts = (it.finished for job, it in authors if not f"{job}/".startswith(own))
+        return 0 if self._newcomer.overwrite else max(counts, default=0)
+
+    def _check_unprotected(self, record: int, why: str) -> None:
+        """Call it before this record and those after it are withdrawn."""
+        if record < self._protected:
+            raise BadInput(
+                f"{self._root} holds the {self._protected} records of a run that has finished, and "
+                f"this job {why}; they are unchanged. Give job.output a new name, or pass "
+                "overwrite=True to replace those from the export on"
+            )
 
     def _inspect(self) -> bytes | None:
         """Looks at the folder afresh, and returns its root's metadata as that was."""
@@ -344,7 +373,8 @@ class Store:
             if record >= manifest.shown and count != manifest.shard_count(record):
                 manifest.shard_counts.append([record, count])
         manifest.shown = max(manifest.shown, records)
-        self._show(manifest)
+        is_beyond = self._keeps_description and manifest.shown > self._protected
+        (self._describe if is_beyond else self._show)(manifest)
         # What is left of those records are stamps, and files that a replay has written again.
         workspace, tenures = self._root / self.workspace, manifest.jobs[job].tenures
         with suppress(OSError):
@@ -424,6 +454,7 @@ class Store:
                 return len(found.shards)
             if not found.times:
                 self._check_comparable(record)
+            self._check_unprotected(record, f"differs from it in record {record}")
             self._withdraw(record)
         self._place(record, found)
         return len(found.shards)
@@ -498,6 +529,8 @@ class Store:
             if author.records > records:
                 # It has lost records for good, and nothing that it has left can stand in for them.
                 author.records, author.tenures = records, []
+            if author.finished > records:
+                author.finished = 0
         self._show(manifest)
         self._delete_unshown(records)
 
@@ -528,6 +561,10 @@ class Store:
         self.manifest = manifest
 
     def _write_metadata(self, manifest: Manifest) -> None:
+        if self._keeps_description:
+            group = json.loads((self._root / "zarr.json").read_bytes())
+            group["attributes"][ATTRIBUTE] = manifest.encode()
+            return self._drafts.write("zarr.json", json.dumps(group).encode())
         for name in self._growing:
             self._metadata[name]["shape"][0] = manifest.shown
             self._drafts.write(f"{name}/zarr.json", json.dumps(self._metadata[name]).encode())
