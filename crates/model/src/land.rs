@@ -33,6 +33,17 @@ impl Land {
         Self { shape: shape.to_vec(), runs: runs.into() }
     }
 
+    /// Takes what [`Self::bounds`] gave for a grid of this `shape`, unless it cannot have.
+    pub fn from_bounds(shape: Vec<u64>, bounds: &[u64]) -> Option<Self> {
+        let runs = bounds.as_chunks().0.iter().map(|&[start, end]| start..end).collect();
+        Some(Self { shape, runs }).filter(Self::is_sound)
+    }
+
+    /// The row-major indices at which land begins and ends, in turn.
+    pub fn bounds(&self) -> Vec<u64> {
+        self.runs.iter().flat_map(|run| [run.start, run.end]).collect()
+    }
+
     /// The number of cells on each axis. Every field on the grid has as many.
     pub fn shape(&self) -> &[u64] {
         &self.shape
@@ -88,6 +99,13 @@ pub(crate) fn intersection(first: &[Range<usize>], second: &[Range<usize>]) -> R
         others.map(move |other| other.start.max(start)..other.end.min(end))
     };
     first.iter().flat_map(within).filter(|run| !run.is_empty()).collect()
+}
+
+/// The indices that are only in the first list.
+pub(crate) fn difference(first: &[Range<usize>], second: &[Range<usize>]) -> Runs {
+    let starts = [0].into_iter().chain(second.iter().map(|run| run.end));
+    let ends = second.iter().map(|run| run.start).chain([usize::MAX]);
+    intersection(first, &Runs::from_iter(starts.zip(ends).map(|(start, end)| start..end)))
 }
 
 /// Whether no bit is set. Where levels come first, land is thousands of short runs, and this takes

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::land::{Runs, intersection};
+use crate::land::{Runs, difference, intersection};
 use crate::rows::Rows;
 use crate::{Buffer, Grid, Land, Side};
 
@@ -270,6 +270,12 @@ impl Tile {
     /// The land in the interior, as bytes of what [`Self::read_interior`] gives.
     pub fn land_bytes(&self, grid: &Grid) -> Vec<Range<usize>> {
         Self { width: 0, ..*self }.bytes_of(&self.land(grid, &grid.land, 0), 0)
+    }
+
+    /// The stored bytes, margins included, that were land by an `earlier` mask and are not now.
+    pub fn opened_bytes(&self, grid: &Grid, earlier: &Option<Land>) -> Vec<Range<usize>> {
+        let [then, now] = [earlier, &grid.land].map(|mask| self.land(grid, mask, self.width));
+        self.bytes_of(&difference(&then, &now), self.width)
     }
 
     /// The stored bytes of `cells`, which index the box of the interior and `reach` cells around it.

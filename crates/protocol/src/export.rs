@@ -14,8 +14,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Axis, CodeHash, Dtype, Edge, Edit, Field, Grid, KernelSource, KernelSpec, Layout, PartitionId,
-    Schema, Structure, Tile, Tiled, Topology, TopologyId,
+    Axis, CodeHash, Dtype, Edge, Edit, Field, FieldId, Grid, KernelSource, KernelSpec, Land,
+    Layout, PartitionId, Schema, Structure, Tile, Tiled, Topology, TopologyId,
 };
 
 pub use moved::INPUT;
@@ -330,13 +330,27 @@ impl RecordDescription {
 impl GraphDescription {
     /// The partitions and edges of `structure`.
     pub fn of(structure: &Structure) -> Self {
+        let mut topologies = TopologyDescription::all_of(structure.schema());
+        for (described, topology) in topologies.iter_mut().zip(&structure.schema().topologies) {
+            if let Topology::Grid(Grid { land: Some(land), .. }) = topology {
+                described.land = land.bounds();
+            }
+        }
         Self {
             partitions: structure.partitions().iter().map(|partition| partition.0).collect(),
             edges: exported_edges(structure)
                 .map(|edge| [edge.topology.0, edge.from.0, edge.to.0])
                 .collect(),
-            topologies: TopologyDescription::all_of(structure.schema()),
+            topologies,
         }
+    }
+
+    /// The land that a tiled `field` of a script had here, if its grid had a mask by cell.
+    pub fn land_of(&self, schema: &Schema, field: FieldId) -> Option<Land> {
+        let name = &schema.field(field).name;
+        let grid = self.topologies.iter().find(|it| it.fields.contains_key(name));
+        let grid = grid.filter(|it| !it.land.is_empty())?;
+        Land::from_bounds(schema.tiled(field)?.0.cells().collect(), &grid.land)
     }
 
     /// Which graphs of `structure` these are.

@@ -78,7 +78,7 @@ impl Loader {
                 continue;
             }
             let geometry = cached(&geometries[index], || array.geometry())?;
-            if let Some((tiled, _)) = task.schema.tiled(field)
+            if let Some((tiled, grid)) = task.schema.tiled(field)
                 && let Some(tile) = task.schema.tile(field, task.partition)
             {
                 // The export's indices count the ghost cells beyond a wall, which are state too.
@@ -91,7 +91,14 @@ impl Loader {
                 let ((state, interior), margins): ((Vec<_>, Vec<_>), _) =
                     (spans.unzip(), array.margins(tile.width as u32));
                 let padded = Padded::new(interior.into_iter(), &margins);
+                // What kernels left on land is no data, so cells that are sea now stay as set up.
+                let opened =
+                    tile.opened_bytes(grid, &description.graph.land_of(task.schema, field));
+                let set_up = Vec::from_iter(opened.iter().map(|run| buffer[run.clone()].to_vec()));
                 array.read(geometry, &Region::new_with_ranges(&state), buffer, &padded)?;
+                for (run, bytes) in opened.into_iter().zip(set_up) {
+                    buffer[run].copy_from_slice(&bytes);
+                }
             } else if let Some(piece) = task.schema.mesh_piece(field, task.partition) {
                 let both = numbers_of(description, array.field).zip(task.reads.first());
                 let (theirs, ours) =

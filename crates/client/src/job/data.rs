@@ -61,8 +61,9 @@ impl Job {
                 }
                 outcome = Err(error);
             }
-            let schema = self.structure.schema();
-            self.import.iter_mut().for_each(|import| import.on_upload(schema, field, &chunk));
+            if let Some(import) = &mut self.import {
+                import.on_upload(&self.structure, field, &chunk, self.iteration.0 == 0);
+            }
             self.backend()?.issue(Statement::Upload(field, chunk))?;
             has_begun = true;
         }

@@ -43,14 +43,14 @@ pub(super) struct Import {
     fresh: BTreeSet<String>,
     /// The fields that the script has written before the export is loaded.
     written: BTreeSet<FieldId>,
-    /// The uploads to derived fields that it has made while repeating the export's record.
-    derived: Vec<Statement>,
+    /// The uploads that it has made while repeating the export's record, and that still matter.
+    uploads: Vec<(FieldId, Vec<Slice>)>,
 }
 
 impl Import {
     pub fn new(origin: Arc<Origin>) -> Self {
-        let (reported, fresh, written, derived) = Default::default();
-        Self { origin, is_loaded: false, reported, fresh, written, derived }
+        let (reported, fresh, written, uploads) = Default::default();
+        Self { origin, is_loaded: false, reported, fresh, written, uploads }
     }
 
     /// Notes that the script writes these fields. While it repeats a record, that has no effect.
@@ -60,18 +60,25 @@ impl Import {
         }
     }
 
-    /// Keeps an upload to a derived field until the export is loaded, if it has no effect now.
-    pub fn on_upload(&mut self, schema: &Schema, field: FieldId, slices: &[Slice]) {
+    /// Keeps an upload that has no effect now until the export is loaded, if it is to a derived field,
+    /// or if it `is_set_up` and may be all that some cells of sea have.
+    pub fn on_upload(&mut self, to: &Structure, field: FieldId, slices: &[Slice], is_set_up: bool) {
         let is_repeating = !self.is_loaded && self.origin.contents.description.record.is_some();
-        if is_repeating && is_derived(&schema.field(field).name) {
-            self.derived.push(Statement::Upload(field, slices.to_vec()));
+        let is_derived = is_derived(&to.schema().field(field).name);
+        let may_lack_sea = || {
+            let exported = self.origin.contents.description.graph.partitions.iter().copied();
+            let has_other_tiles = !exported.eq(to.partitions().iter().map(|it| it.0));
+            has_other_tiles && to.schema().tiled(field).is_some() || self.opens_land(to, field)
+        };
+        if is_repeating && (is_derived || is_set_up && may_lack_sea()) {
+            self.uploads.push((field, slices.to_vec()));
         }
     }
 
     /// Notes that the job has all that the export holds.
     pub fn set_loaded(&mut self) {
         self.is_loaded = true;
-        self.derived.clear();
+        self.uploads.clear();
     }
 
     /// The notice of how this kernel differs from the exported job's, unless that has been given.
@@ -279,13 +286,29 @@ impl Import {
         self.edited().is_some_and(|edited| edited.binary_search(&partition.0).is_ok())
     }
 
-    /// The notice of the partitions that the job has, and the export lacks.
-    fn new_partitions(&self, structure: &Structure) -> Option<String> {
+    /// Whether `field` has sea where one of the exported tiles had land.
+    fn opens_land(&self, structure: &Structure, field: FieldId) -> bool {
+        let schema = structure.schema();
+        let then = self.origin.contents.description.graph.land_of(schema, field);
+        let mut tiles = structure.partitions().iter().filter_map(|&it| schema.tile(field, it));
+        schema.tiled(field).is_some_and(|(_, grid)| {
+            then != grid.land && tiles.any(|it| !it.opened_bytes(grid, &then).is_empty())
+        })
+    }
+
+    /// The notice of the sea that the job has, and for which the export has no data.
+    fn new_sea(&self, structure: &Structure, compared: &Comparison) -> Option<String> {
         let description = &self.origin.contents.description;
         let is_new = |id: &&PartitionId| description.graph.partitions.binary_search(&id.0).is_err();
         let new: Vec<_> = structure.partitions().iter().filter(is_new).collect();
-        let fate = if description.record.is_some() { "begin as zeros" } else { "stay as set up" };
-        let (first, count) = (new.first()?, new.len());
+        let fate = match description.record {
+            Some(_) => "begin as the script uploads them in its first iteration, or else as zeros",
+            None => "stay as set up",
+        };
+        if compared.loaded.iter().any(|&it| self.opens_land(structure, it)) {
+            return Some(format!("its mask opens cells of land, which {fate}"));
+        }
+        let (first, count) = (new.first().filter(|_| !compared.is_retiled)?, new.len());
         Some(format!("the export lacks {count} of its partitions, from {first} on, which {fate}"))
     }
 }
@@ -545,8 +568,11 @@ impl Job {
     ) -> Result<()> {
         let Some(import) = &mut self.import else { return Ok(()) };
         let origin = import.origin.clone();
-        let new = import.new_partitions(&self.structure).filter(|_| !compared.is_retiled);
-        statements.append(&mut import.derived);
+        let new = import.new_sea(&self.structure, &compared);
+        for (field, mut slices) in std::mem::take(&mut import.uploads) {
+            slices.retain(|it| self.structure.partitions().contains(&it.partition));
+            statements.push(Statement::Upload(field, slices));
+        }
         import.set_loaded();
         self.files.on_loaded();
         let (name, config) = (LOAD_KERNEL.into(), origin.loader_config().into());

@@ -27,6 +27,10 @@ pub struct TopologyDescription {
     pub fields: BTreeMap<String, String>,
     /// A grid's tiles of land that were in the job for another topology, if the driver said.
     pub foreign: Vec<u32>,
+    /// The [bounds](stencil_model::Land::bounds) of a grid's land, if it has a mask by cell.
+    /// Earlier versions did not say.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub land: Vec<u64>,
 }
 
 /// What a driver tells exports of a topology: the name to label, and the labels.
@@ -80,7 +84,7 @@ impl TopologyDescription {
                 Topology::Indexed(_) => "index lists".into(),
             };
             let foreign = noted(FOREIGN).filter_map(|it| it.parse().ok()).collect();
-            Self { kind, set_up: noted(SET_UP).next().cloned(), fields: BTreeMap::new(), foreign }
+            Self { kind, set_up: noted(SET_UP).next().cloned(), foreign, ..Self::default() }
         };
         let mut all: Vec<_> = (0..).zip(&schema.topologies).map(describe).collect();
         for field in &schema.fields {
