@@ -48,7 +48,8 @@ class Job(JobCore):
 
     It runs where `stencil run` or `stencil submit` says. Under plain `python` it runs on the
     cluster in `STENCIL_CLUSTER`, or else on one that it starts on this machine. An exception in
-    the block fails the job, and Ctrl-C cancels it. Without a `with` block, it ends with the script.
+    the block fails the job, and Ctrl-C cancels it; either keeps its last checkpoint. Without a
+    `with` block, it ends with the script.
 
     If the driver dies, run the same script again under the same name. It is given the answers that
     it had before until it has caught up, so it must not depend on the time or on unseeded chance.
@@ -630,6 +631,7 @@ class Job(JobCore):
     def _cancel(self, cluster: _native.Cluster) -> None:
         try:
             cluster.cancel_own(self._native)
-            print(f"cancelled the job `{self.name}`", file=sys.stderr)
         except Error as error:
-            print(f"could not cancel the job `{self.name}`: {error}", file=sys.stderr)
+            return print(f"could not cancel the job `{self.name}`: {error}", file=sys.stderr)
+        print(f"cancelled the job `{self.name}`", file=sys.stderr)
+        venue.keep_interrupted(cluster, self.name)

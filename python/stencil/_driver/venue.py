@@ -54,6 +54,17 @@ def export_if_temporary(cluster: _native.Cluster, name: str) -> None:
         rescue(folder, name)
 
 
+def keep_interrupted(cluster: _native.Cluster, name: str) -> None:
+    """The same for a job that Ctrl-C has cancelled. On a cluster that lasts, it says how to go on."""
+    if cluster.temporary_folder() is not None:
+        return export_if_temporary(cluster, name)
+    print(
+        f"Any checkpoint that it had saved is kept: to go on, run `stencil retry {name}` and then "
+        f"the script. `stencil cancel {name}` frees it.",
+        file=sys.stderr,
+    )
+
+
 def rescue_command(cluster: _native.Cluster, name: str) -> list[str]:
     """A command that does the same, or else no words."""
     if (folder := cluster.temporary_folder()) is None:

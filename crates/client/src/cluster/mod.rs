@@ -141,7 +141,7 @@ impl Cluster {
 
     /// Ends the job of [`Job::claim`], unless it has ended or another driver has taken it over.
     pub fn cancel_own(&self, claim: Claim) -> Result<()> {
-        self.apply(Key::Fresh, |key| Request::CancelOwn(key, claim))
+        self.apply(Key::Fresh, |key| Request::CancelOwn(key, claim, true))
     }
 
     /// Takes up the failed job `name` again from its last checkpoint. Its driver must be run again.

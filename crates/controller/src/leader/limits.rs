@@ -18,7 +18,7 @@ pub(super) fn check(request: &Request) -> Result<(), Refusal> {
             (&spec.name, max_by_key(&origin.folder, &origin.named, |it| it.len()))
         }
         Move { name, moves: Moves::Named(_, Some(to)), .. } => (name, &to.machine.0),
-        Reconnect(claim) | Confirm(claim) | CancelOwn(_, claim) => (&claim.name, ""),
+        Reconnect(claim) | Confirm(claim) | CancelOwn(_, claim, _) => (&claim.name, ""),
         Export { name, folder, .. } => (name, folder),
         Drain { machine, .. } => (&machine.0, ""),
         Cancel(_, name) | Retry(_, name) | Move { name, .. } => (name, ""),

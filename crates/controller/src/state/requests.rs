@@ -103,11 +103,11 @@ impl State {
                 }
                 Err(refusal) => return Err(refusal),
             },
-            Request::CancelOwn(_, claim) => {
+            Request::CancelOwn(_, claim, keeps_checkpoint) => {
                 if self.claimed(&claim)?.outcome().is_some() {
                     return Err(Refusal::Ended(claim.name));
                 }
-                self.change_job(claim.job, cx, |job, cx| job.end(Outcome::Cancelled, cx));
+                self.change_job(claim.job, cx, |job, cx| job.interrupt(keeps_checkpoint, cx));
             }
             Request::HeardFailure { job, is_driver, .. } => self.on_failure_heard(job, is_driver),
             Request::Retry(_, name) => self.retry(name, cx)?,

@@ -7,7 +7,7 @@ use stencil_protocol::status::JobState;
 use super::*;
 
 fn cancel_own(world: &mut World, driver: &Driver) -> Result<(), String> {
-    world.order(|key| Request::CancelOwn(key, driver.claim.clone().unwrap()))
+    world.order(|key| Request::CancelOwn(key, driver.claim.clone().unwrap(), true))
 }
 
 #[test]

@@ -116,8 +116,13 @@ pub enum Request {
     Trace { name: String, window: Window, workers: Vec<WorkerName> },
     /// Go on driving this job. Answered by `Opened`. It never makes a job, or takes one over.
     Reconnect(Claim),
-    /// End this job, if it is live and still this driver's. Answered by `Accepted`.
-    CancelOwn(RetryKey, Claim),
+    /// End this job, if it is live and still this driver's. Answered by `Accepted`. The flag
+    /// keeps its checkpoint, as a failure would. Only earlier releases' requests lack it.
+    CancelOwn(
+        RetryKey,
+        Claim,
+        #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")] bool,
+    ),
     /// The files that a new driver of the named job must leave alone: none if the job has ended, unless
     /// that driver only repeats the job. Answered by `Results`.
     Results { name: String, is_repeated: bool },
@@ -139,7 +144,7 @@ impl Request {
             Move { key, .. } | Drain { key, .. } | Export { key, .. } | Resume { key, .. } => {
                 Some(key)
             }
-            CancelOwn(key, _) | HeardFailure { key, .. } => Some(key),
+            CancelOwn(key, ..) | HeardFailure { key, .. } => Some(key),
             _ => None,
         }
     }

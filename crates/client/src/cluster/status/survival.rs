@@ -99,7 +99,7 @@ impl Survival {
         }));
         if !self.failed_jobs.is_empty() {
             remarks.push(format!(
-                "These failed jobs keep their checkpoints until `stencil cancel` frees them: {}.",
+                "These failed or interrupted jobs keep their checkpoints until `stencil cancel` frees them: {}.",
                 self.failed_jobs.join(", ")
             ));
         }

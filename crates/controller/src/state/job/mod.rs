@@ -103,6 +103,9 @@ pub(crate) struct Job {
     /// How many launches of each kernel share one exchange, where the leader has chosen several.
     #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
     pub ghost_zones: BTreeMap<KernelId, u32>,
+    /// Whether Ctrl-C in its driver has cancelled it, which keeps its checkpoint.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    is_interrupted: bool,
 }
 
 impl Job {
@@ -344,6 +347,11 @@ impl Job {
         self.end(Outcome::Failed(failure), cx);
     }
 
+    pub(super) fn interrupt(&mut self, keeps_checkpoint: bool, cx: &Applying) {
+        self.is_interrupted = keeps_checkpoint;
+        self.end(Outcome::Cancelled, cx);
+    }
+
     pub(super) fn end(&mut self, outcome: Outcome, cx: &Applying) {
         if self.outcome().is_some() {
             return;
@@ -400,7 +408,7 @@ impl Job {
     }
 
     pub(super) fn keeps_checkpoint_after(&self, outcome: &Outcome) -> bool {
-        matches!(outcome, Outcome::Failed(_))
+        (matches!(outcome, Outcome::Failed(_)) || self.is_interrupted)
             && self.checkpoints.saved.is_some()
             && !self.exports.is_importing
     }
