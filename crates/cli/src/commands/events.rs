@@ -22,6 +22,8 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
+    let warning = crate::local::one_disk_warning(&args.job.cluster.folder);
+    warning.filter(|_| !context.json).inspect(|warning| context.note(warning));
     for event in args.job.cluster.connect()?.events(&args.job.name, args.follow) {
         let event = event?;
         if context.json || args.all || event.kind != EventKind::Committed {

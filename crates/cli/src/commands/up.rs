@@ -1,5 +1,7 @@
 //! `stencil up` and `stencil down`.
 
+use std::path::PathBuf;
+
 use serde_json::json;
 use stencil_client::words::count;
 
@@ -16,6 +18,9 @@ pub(crate) struct Args {
     shape: Shape,
     #[command(flatten)]
     timeouts: timeouts::Options,
+    /// Folders on other disks, over which a new cluster spreads its checkpoints and its log
+    #[arg(long, value_name = "DIR,...", value_delimiter = ',')]
+    disks: Vec<PathBuf>,
     /// If every controller's folder is empty, begin a new log, and give up the earlier one's jobs
     #[arg(long)]
     start_afresh: bool,
@@ -24,7 +29,13 @@ pub(crate) struct Args {
 pub(crate) fn up(args: Args, context: &Context) -> Result<()> {
     let (folder, shape) = (&args.cluster.folder, &args.shape);
     let timeouts_changed = args.timeouts.save(folder)?;
-    let up = local::up(&context.program, folder, shape, Lifetime::UntilDown, args.start_afresh)?;
+    let up = local::up(
+        &context.program,
+        folder,
+        (shape, &args.disks),
+        Lifetime::UntilDown,
+        args.start_afresh,
+    )?;
     let (controllers, machines) = (&up.layout.controllers, &up.layout.machines);
     let workers = up.layout.workers();
     let cores: u64 = machines.iter().map(|m| u64::from(m.workers) * u64::from(m.cores)).sum();
@@ -62,6 +73,8 @@ pub(crate) fn up(args: Args, context: &Context) -> Result<()> {
     crate::host::memory_warning(folder).inspect(|warning| context.note(warning));
     if machines.len() < MACHINES_FOR_CHECKPOINTS {
         context.note("With fewer than 3 machines, no checkpoint can be saved.");
+    } else if let Some(warning) = local::one_disk_warning(folder) {
+        context.note(warning);
     }
     Ok(())
 }

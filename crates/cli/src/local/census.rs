@@ -100,7 +100,8 @@ impl Census {
     /// no longer. The census itself lacks those that were started by hand, with other words.
     pub fn has_died(&self, process: &Process) -> bool {
         let row = procfs::process::Process::new(process.pid as i32).and_then(|it| it.stat());
-        Path::new(&process.data_dir).starts_with(self.cluster.join(&process.machine.0))
+        let own = self.cluster.join(&process.machine.0);
+        Path::new(&process.data_dir).starts_with(own.canonicalize().unwrap_or(own))
             && !self.processes.is_empty()
             && !row.is_ok_and(|row| is_alive(&row) && !words(&row).is_empty())
     }

@@ -1,6 +1,7 @@
 //! A whole cluster on this host, with folders standing in for machines.
 
 mod census;
+mod disks;
 mod layout;
 mod ports;
 mod shape;
@@ -8,6 +9,7 @@ mod start;
 mod temporary;
 
 pub(crate) use census::Census;
+pub(crate) use disks::one_disk_warning;
 pub(crate) use layout::Layout;
 pub(crate) use ports::Reservation;
 pub(crate) use shape::CONTROLLER_COUNTS;

@@ -70,7 +70,7 @@ pub(crate) fn keep(program: &Program, shape: &Shape) -> Result<()> {
     let folder = crate::private::temporary()?;
     // Orphaned workers come to this process, which reaps them sooner than the system might.
     let _ = rustix::process::set_child_subreaper(Some(rustix::process::getpid()));
-    let started = up(program, folder.path(), shape, Lifetime::ThisThread, true);
+    let started = up(program, folder.path(), (shape, &[]), Lifetime::ThisThread, true);
     std::thread::spawn(|| while rustix::process::wait(WaitOptions::empty()).is_ok() {});
     if started.is_ok() && writeln!(io::stdout(), "{}", folder.path().display()).is_ok() {
         let (tell, input_closed) = tokio::sync::oneshot::channel();

@@ -183,3 +183,57 @@ fn the_status_does_not_claim_that_copies_on_one_disk_survive_two_losses() {
     .unwrap();
     assert!(text.contains("the loss of 1 disk can take") && !text.contains("survives"), "{text}");
 }
+
+#[test]
+fn a_job_outlasts_the_loss_of_any_one_of_its_clusters_disks() {
+    for lost in [0, 1] {
+        let (first, others) = (Home(TempDir::new().unwrap()), TempDir::new_in("/dev/shm").unwrap());
+        let (lab, disk) = (Lab(first.0.path()), others.path().display());
+        lab.ask(&format!("up --machines 6 --cores 1 --disks {disk},{disk}"));
+        let folders = ["m0", "m1", "m2"].map(|it| lab.0.join(it).canonicalize().unwrap());
+        let folders = folders.each_ref().map(|it| it.parent().unwrap());
+        assert!(folders[1] != folders[2] && folders[1].starts_with(others.path()));
+        let job = format!("{LONG_JOB} --name sea --checkpoint-every 1");
+        let driver = lab.start(&job);
+        lab.await_event("sea", "checkpoint_saved");
+        drop(driver);
+        lab.ask("down");
+
+        std::fs::remove_dir_all(folders[lost]).unwrap();
+        if lost == 1 {
+            fails(&mut lab.command("up"), 2, "mount its disk, or delete the link");
+            for part in ["c1", "m1", "m4"] {
+                std::fs::remove_file(lab.0.join(part)).unwrap();
+            }
+        }
+        let survivor = Borrowed(Lab(folders[1 - lost]));
+        survivor.0.ask("up");
+        assert_eq!(survivor.0.start(&job).digest(), reference(LONG_JOB));
+        assert_eq!(survivor.0.count_events("sea", "finished"), 1);
+        assert!(survivor.0.count_events("sea", "resumed") > 0);
+    }
+}
+
+/// Like [`Home`], for a folder that something else removes.
+struct Borrowed<'a>(Lab<'a>);
+
+impl Drop for Borrowed<'_> {
+    fn drop(&mut self) {
+        let _ = self.0.command("down").output();
+    }
+}
+
+#[test]
+fn up_and_events_say_when_the_machines_share_a_disk() {
+    let (home, disk) = (Home(TempDir::new().unwrap()), TempDir::new().unwrap());
+    let lab = Lab(home.0.path());
+    let said = |words: &str| {
+        let output = stencil(&format!("{words} --cluster {}", lab.0.display())).output().unwrap();
+        String::from_utf8(output.stderr).unwrap()
+    };
+    // Another folder on the same file system is no other disk.
+    let up = format!("up --machines 3 --cores 1 --disks {}", disk.path().display());
+    assert!(said(&up).contains("share one disk"));
+    lab.start(&format!("{SHORT_JOB} --name sea")).digest();
+    assert!(said("events sea").contains("share one disk"));
+}
