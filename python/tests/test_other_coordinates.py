@@ -307,7 +307,6 @@ def test_a_line_and_a_plane_of_the_same_faces_land_together(order: int) -> None:
             assert (a.fetch() == b.fetch()).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Opposite faces")
 def test_so_do_eastern_faces_and_then_western_ones() -> None:
     lon, lat = np.meshgrid(CENTRES - 15, np.arange(4.0))
     coords = {"nav_lon": (("y", "x"), lon), "nav_lat": (("y", "x"), lat)}
@@ -317,3 +316,40 @@ def test_so_do_eastern_faces_and_then_western_ones() -> None:
         a = grid.field("a", xr.DataArray((lon + 30) % 360, line, ("lat", "longitude")))
         b = grid.field("b", xr.DataArray(lon, coords, ("y", "x")))
         assert (a.fetch() == b.fetch()).all()
+
+
+def points(name: str, east: float, north: float, is_plane: bool, turn: float = 0) -> xr.DataArray:
+    """An array so many cells from the centres, on a grid that is turned by so many degrees."""
+    x, y = 10.5 + east + np.arange(9), 20.5 + north + np.arange(7)
+    if not is_plane:
+        return xr.DataArray(y[:, None] + 100 * x, {f"lat_{name}": y, f"lon_{name}": x})
+    places = np.exp(1j * np.radians(turn)) * (x + 1j * y[:, None])
+    planes = {f"lon_{name}": places.real, f"lat_{name}": places.imag}
+    coords = {key: (("y", "x"), it) for key, it in planes.items()}
+    return xr.DataArray(y[:, None] + 100 * x, coords, ("y", "x"))
+
+
+@pytest.mark.parametrize("planes", [(False, False), (False, True), (True, False), (True, True)])
+@pytest.mark.parametrize(("east", "north"), [(0.5, 0), (-0.5, 0), (0, 0.5), (0, -0.5)])
+def test_opposite_faces_are_refused_unless_they_go_by_position(
+    planes: tuple[bool, bool], east: float, north: float
+) -> None:
+    opposite = points("v", -east, -north, planes[1])
+    with stencil.Job(reference=True) as job:
+        grid = job.grid((7, 9), (1, 2))
+        grid.field("t", points("t", 0, 0, False))
+        grid.field("a", points("u", east, north, planes[0]))
+        with pytest.raises(stencil.BadInput, match="does not match"):
+            grid.field("b", opposite)
+        assert (grid.field("b", opposite.values).fetch() == opposite.values).all()
+
+
+@pytest.mark.parametrize("turn", [None, 0, 15, 26.6, 45, 90])
+@pytest.mark.parametrize(("east", "north"), [(0.5, 0.5), (-0.5, -0.5), (0.5, -0.5)])
+def test_one_side_on_each_axis_is_not(turn: float | None, east: float, north: float) -> None:
+    offsets = {"t": (0, 0), "u": (east, 0), "v": (0, north), "f": (east, north)}
+    with stencil.Job(reference=True) as job:
+        grid = job.grid((7, 9), (1, 2))
+        for name, offset in offsets.items():
+            array = points(name, *offset, turn is not None, turn or 0)
+            assert (grid.field(name, array).fetch() == array.values).all()

@@ -5,7 +5,9 @@ Two coordinates are compared if they have one name, or if both are latitudes or 
 
 from __future__ import annotations
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import partial
+from itertools import product
 from math import prod
 from typing import NamedTuple, TypeAlias
 
@@ -26,6 +28,8 @@ lie symmetrically, so reversing the samples gives the samples of the reversed co
 _KEPT_ITEMS_MAX = 1 << 24
 _STAGGERED_CELLS_MAX, _CENTRED_CELLS_MAX = 0.75, 0.1
 """How far points typically lie from their counterparts, if they may be staggered, and if not."""
+_OPPOSITE_CELLS_MIN = 0.6
+"""Points that are staggered by half a cell on each axis never lie so far apart."""
 _STRAY_SHARES_MAX = {"latitude": 0.03, "longitude": 0.2}
 """The share of points that may lie over a cell away. Longitudes change abruptly near a pole."""
 _BLANKS = 0, -1
@@ -110,8 +114,8 @@ def orient(
 ) -> None:
     """Adds to `picks` what puts the `given` coordinates in the order of the `known` ones.
     The order along the `settled` axes is decided already."""
-    given = [_in_degrees(it) for it in given if len(it.dims) in (1, 2) and all(it.shape)]
-    known = [it._replace(values=np.degrees(it.values)) if _is_radians(it) else it for it in known]
+    given = [it for it in given if len(it.dims) in (1, 2) and all(it.shape)]
+    known, given = _in_degrees(known, given)
     _undo_roll(known, given, names, split, picks, settled)
     curved = {coordinates.geographic_kind(it.name, it.attrs) for it in given if len(it.dims) == 2}
     # The second pass refuses coordinates that call for different orders.
@@ -145,6 +149,8 @@ def orient(
     if "longitude" not in curved:
         for each in (it for it in given if it.dims == (it.name,) and names[it.name] in settled):
             _join_plane(known, Landmark.of(each, names, split, picks, keep=True), picks)
+    for each in (it for it in given if {*map(names.get, it.dims)} <= {*split}):
+        _check_side(known, partial(Landmark.of, each, names, split, keep=False), picks, what)
 
 
 def _join_plane(known: Sequence[Landmark], line: Landmark, picks: Picks) -> None:
@@ -165,13 +171,73 @@ def _join_plane(known: Sequence[Landmark], line: Landmark, picks: Picks) -> None
                 return
 
 
-def _is_radians(it: Coordinate | Landmark) -> bool:
-    is_marked = str(it.attrs.get("units")).lower() in ("rad", "radian", "radians")
-    return is_marked and bool(coordinates.geographic_kind(it.name, it.attrs))
+def _check_side(
+    known: Sequence[Landmark], lay: Callable[[Picks], Landmark], picks: Picks, what: str
+) -> None:
+    """Fails if the `picks` put some known points a cell away from where the grid has them.
+
+    Eastern and western faces each lie beside the centres, so it takes every pair to show that.
+    """
+    laid = lay(picks)
+    for earlier in (it for it in known if _is_comparable(it, laid)):
+        if (apart := _apart(earlier, laid)) > _OPPOSITE_CELLS_MIN * _cell_size(earlier):
+            for (dim, length), shift in product(zip(laid.dims, laid.shape, strict=True), (1, -1)):
+                moved = picks | {dim: np.roll(picks.get(dim, np.arange(length)), shift)}
+                if _apart(earlier, lay(moved)) < apart / 10:
+                    raise BadInput(
+                        f"`{laid.name}` of {what} does not match the grid's `{earlier.name}`: it "
+                        "has those points a whole cell away, as on the opposite faces; shift the "
+                        "array, or go by position with its .values or with read(..., align=False)"
+                    )
 
 
-def _in_degrees(it: Coordinate) -> Coordinate:
-    return it._replace(read=lambda at: np.degrees(it.read(at))) if _is_radians(it) else it
+def _is_comparable(one: Landmark, two: Landmark) -> bool:
+    """Whether the two measure the same thing, at as many points."""
+    lengths = dict(zip(one.axes, one.shape, strict=True))
+    are_own = one.axes == two.axes and not (one.is_auxiliary or two.is_auxiliary)
+    fits = two.shape == tuple(map(lengths.get, two.axes, two.shape))
+    is_alike = are_own or (one.kind is not None and one.kind == two.kind)
+    return is_alike and fits and one.is_numeric and two.is_numeric
+
+
+def _apart(earlier: Landmark, laid: Landmark) -> float:
+    """How far the points of two coordinates typically lie from each other."""
+    axes = [*dict.fromkeys(laid.axes + earlier.axes)]
+    return _typical(laid.samples(axes) - earlier.samples(axes), laid.kind)
+
+
+def _in_degrees(
+    known: Sequence[Landmark], given: Sequence[Coordinate]
+) -> tuple[list[Landmark], list[Coordinate]]:
+    """Places without units are read like their counterparts, if they are about as large."""
+
+    def size(it: Landmark | Coordinate) -> float:
+        indices = tuple(np.unique(_sampled(length)) for length in it.shape)
+        return _typical(it.values if isinstance(it, Landmark) else it.read(indices), None)
+
+    def is_radians(it: Landmark | Coordinate) -> bool:
+        kind = coordinates.geographic_kind(it.name, it.attrs)
+        alike = (other for other in marked if kind == other[0])
+        if "units" in it.attrs:
+            return any(other is it for _, other in alike)
+        # A radian has 57 degrees, and this factor lies between that and 1.
+        return any(size(it) <= 8 * size(other) for _, other in alike)
+
+    both: list[Landmark | Coordinate] = [*known, *given]
+    marked = [
+        (kind, it)
+        for it in both
+        if str(it.attrs.get("units")).lower() in ("rad", "radian", "radians")
+        if (kind := coordinates.geographic_kind(it.name, it.attrs))
+    ]
+
+    def converted(it: Coordinate) -> Coordinate:
+        return it._replace(read=lambda at: np.degrees(it.read(at)))
+
+    return (
+        [it._replace(values=np.degrees(it.values)) if is_radians(it) else it for it in known],
+        [converted(it) if is_radians(it) else it for it in given],
+    )
 
 
 def _undo_roll(
@@ -197,9 +263,15 @@ def _undo_roll(
                 ours, theirs = earlier.line(axis), laid.line(axis)
                 start = np.argmin(abs(coordinates.within_half_a_turn(theirs - ours[0])))
                 way = direction(earlier, axis) * direction(laid, axis)
-                if way and ours.size == theirs.size:
+                if way and ours.size == theirs.size and _ends_may_meet(theirs, _cell_size(laid)):
                     first = _exact_start([earlier, *known], axis, theirs, int(start))
                     picks[dim] = (first + way * np.arange(ours.size)) % ours.size
+
+
+def _ends_may_meet(line: Array, cell: float) -> bool:
+    """A roll joins the ends of some longitudes. Those of a periodic axis may repeat two columns."""
+    ends = np.where(np.isin(line, _BLANKS) | (abs(line) > 720), np.nan, line)[[0, -1]]
+    return _typical(np.diff(ends), "longitude") <= 3.5 * cell
 
 
 def _exact_start(known: Sequence[Landmark], axis: str, longitudes: Array, nearest: int) -> int:
@@ -230,9 +302,7 @@ def off_centre(known: Sequence[Landmark], given: Sequence[Landmark]) -> Landmark
     """A given latitude or longitude that lies only beside the known ones, if there is one."""
 
     def lies_on(earlier: Landmark, each: Landmark) -> bool:
-        axes = [*dict.fromkeys(each.axes + earlier.axes)]
-        error = _typical(each.samples(axes) - earlier.samples(axes), each.kind)
-        return not error > _CENTRED_CELLS_MAX * _cell_size(earlier) > 0
+        return not _apart(earlier, each) > _CENTRED_CELLS_MAX * _cell_size(earlier) > 0
 
     for each in (it for it in given if it.kind):
         lengths = dict(zip(each.axes, each.shape, strict=True))
