@@ -130,7 +130,6 @@ def test_another_program_updates_a_store_in_place() -> None:
     assert found == [2, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=stencil.JobFailed, reason="Reused name of a forcing file")
 def test_its_name_may_be_used_for_other_times(job: stencil.Job) -> None:
     make(1.0)
     q = job.grid((2,), (2,)).forcing("q.nc", "q")
@@ -139,6 +138,41 @@ def test_its_name_may_be_used_for_other_times(job: stencil.Job) -> None:
     later = xarray.load_dataset("q.nc", decode_times=False) * 7
     later.assign_coords(time=later.time.copy(data=[4.0, 5.0])).to_netcdf("q.nc")
     assert q.at(0.75).fetch().tolist() == [1, 1]
+
+
+def rewrite(days: dict[float, float], units: str = "days since 2000-01-01") -> None:
+    values = np.array([*days.values()])[:, None] + np.zeros(2)
+    time = "time", [*days], {"units": units}
+    xarray.Dataset({"q": (("time", "x"), values)}, {"time": time}).to_netcdf("q.nc")
+
+
+@pytest.mark.parametrize(
+    ("days", "units"),
+    [
+        ({0: 7, 1: 7}, "days since 2000-01-05"),
+        ({0: 1, 24: 7}, "hours since 2000-01-02"),
+        ({0: 1, 1: 1, 2: 7}, "days since 2000-01-01"),
+    ],
+)
+def test_or_for_times_that_agree_with_the_held_records(
+    job: stencil.Job, days: dict[float, float], units: str
+) -> None:
+    make(1.0)
+    q = job.grid((2,), (2,)).forcing("q.nc", "q")
+    q.at(0.5)
+    job.wait()
+    rewrite(days, units)
+    assert [q.at(it).fetch().tolist() for it in (0.75, 1)] == [[1, 1]] * 2
+
+
+@pytest.mark.parametrize("days", [{0: 7, 1: 7, 2: 7}, {0.5: 7, 1.5: 7}])
+def test_but_not_for_other_values_at_their_times(days: dict[float, float]) -> None:
+    make(1.0)
+    with pytest.raises(stencil.JobFailed, match="other times"), stencil.Job(reference=True) as job:
+        q = job.grid((2,), (2,)).forcing("q.nc", "q")
+        q.at(0.5).fetch()
+        rewrite(days)
+        q.at(0.75).fetch()
 
 
 def test_a_store_is_followed_when_its_link_moves() -> None:

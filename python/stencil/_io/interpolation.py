@@ -169,6 +169,9 @@ class Interpolator:
             before = (tag, _checksum(held[slot], task)) if is_held else None
             if is_held and (seen.get((cells, slot)) == before or _is_gone(file.path)):
                 continue
+            if before and self._outlasts_its_file(record, held[slot], task):
+                seen[cells, slot] = before
+                continue
             held[slot][...] = self._read(file, at, task)
             tags[slot] = found[slot] = tag
             after = seen[cells, slot] = tag, _checksum(held[slot], task)
@@ -179,6 +182,14 @@ class Interpolator:
         first, last = held[found.index(wanted[0])], held[found.index(wanted[-1])]
         tile[...] = (1 - weight) * first + weight * last if weight else first
         return checksum
+
+    def _outlasts_its_file(self, record: int, held: Array, task: Task) -> bool:
+        """Whether another file has taken the name of a held record's, and does not contradict it."""
+        series = self._timeline.series
+        if (file := series.locate(record)[0]).present_header() == file.header:
+            return False
+        place = series.relocate(record)
+        return not place or np.array_equal(self._read(*place, task).astype(held.dtype), held, True)
 
     def _read(self, file: File, record: int, task: Task) -> Array:
         box, split = self._layout.index(task.index), self._layout.split

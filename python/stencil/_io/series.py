@@ -35,7 +35,7 @@ class File(NamedTuple):
 
     def read(self, record: int, box: tuple[slice, ...]) -> Array:
         """A box of a record, unpacked, in double precision."""
-        if recent.remembered(self.path, ("header", self.variable), self._header) != self.header:
+        if self.present_header() != self.header:
             raise BadInput(
                 f"{self.path} has other times, coordinates or units on {os.uname().nodename} than "
                 "the driver found there; put it back, and give a new version a name of its own"
@@ -54,6 +54,10 @@ class File(NamedTuple):
             if (size := os.fstat(file.fileno()).st_size // self.records) <= recent.BYTES_MAX:
                 start = max(record * size - size // 2, 0)
                 os.posix_fadvise(file.fileno(), start, 2 * size + 1, os.POSIX_FADV_WILLNEED)
+
+    def present_header(self) -> bytes:
+        """That of the file that has this name now."""
+        return recent.remembered(self.path, ("header", self.variable), self._header)
 
     def _header(self) -> bytes:
         with open_variable(self.path, self.variable) as stored:
@@ -118,6 +122,17 @@ class Series:
         file, at = self.places[record].tolist()
         return self.files[file], at
 
+    def relocate(self, record: int) -> tuple[File, int] | None:
+        """The same in the file that has that name now, unless its times do not reach the record."""
+        file, time = self.locate(record)[0], self.times[record]
+        with open_variable(file.path, file.variable) as stored:
+            times, attrs = _times(stored, stored.dims[file.layout.record_axis], file.path)
+        clock = _clock(file.path, attrs, times, None, self.clock.calendar)
+        times = self.clock.convert(times, clock, file.path)
+        if not ((times <= time).any() and (times >= time).any()):
+            return None
+        return file._replace(header=file.present_header()), int(np.nanargmin(abs(times - time)))
+
     def show(self, record: int) -> str:
         """A record's time and file, for a message."""
         return f"{self.clock.show(self.times[record])} in {self.locate(record)[0].path}"
@@ -151,20 +166,26 @@ def _scan(
             raise BadInput(f"{what} needs named axes, with one for time, but has {stored.dims}")
         layout = Source(path, variable, target, axes).checked_layout(stored, 0)
         dim = stored.dims[layout.record_axis]
-        along = [it for it in _coordinates(stored) if it.dims == (dim,)]
-        if not along:
-            raise BadInput(f"{what} has no coordinate that gives the times along `{dim}`")
-        axis = next((it for it in along if " since " in str(it.attrs.get("units"))), along[0])
-        times = cf.decode_items(np.asarray(axis.items[:]), axis.attrs, what).astype(float)
-        if not np.isfinite(times).all():
-            raise BadInput(f"some records of {what} have no time")
+        times, attrs = _times(stored, dim, what)
         return _Scan(
             File(path, variable, layout, times.size, _header(stored)),
             times,
-            _clock(path, axis.attrs, times, calendar, file_calendar),
+            _clock(path, attrs, times, calendar, file_calendar),
             {name: stored.attrs[name] for name in _DESCRIPTIONS if name in stored.attrs},
             [] if axes is None else [*single_levels.levels_of(stored, dim, path)],
         )
+
+
+def _times(stored: Stored, dim: str, what: str) -> tuple[Array, cf.Attributes]:
+    """Those of the records along `dim`, and their attributes."""
+    along = [it for it in _coordinates(stored) if it.dims == (dim,)]
+    if not along:
+        raise BadInput(f"{what} has no coordinate that gives the times along `{dim}`")
+    axis = next((it for it in along if " since " in str(it.attrs.get("units"))), along[0])
+    times = cf.decode_items(np.asarray(axis.items[:]), axis.attrs, what).astype(float)
+    if not np.isfinite(times).all():
+        raise BadInput(f"some records of {what} have no time")
+    return times, axis.attrs
 
 
 def _clock(
