@@ -17,4 +17,7 @@ That refused a sound mean that was weighted by a volume, as a tester (a model) f
 A run of January and February that samples about every other day makes exactly the same calls, and is promised the bounds 0 and 59. With adaptive steps and equal weights, so does a run whose first steps were longer.
 Stencil must answer both alike, so only `start=` can tell them apart. `test_the_start_of_a_single_mean_is_not_guessed` is expected to fail.
 
+**An attempt at the rest** refused, as the job finished, any default start that no second record had confirmed. That caught February alone, and adaptive steps from February.
+It also refused three of four sound scripts: January alone, one annual mean, and adaptive steps from 0. Writing an unknown bound instead would give their first mean no length. It was not kept.
+
 **Test.** `test_a_first_mean_does_not_reach_back_to_a_distant_date` in `python/tests/test_times.py`.

@@ -25,4 +25,5 @@ A resume that may not use a changed input now fails at the first `at`, and not a
 
 **Test.** `python/tests/test_replaced_forcing.py`.
 
-**A name that is used for other times.** The next `at` fails if a used-up file is deleted and its name reused, while tiles hold one of its records. Taking any other header for a deletion served that, but an independent tester (a model) then got old values from a file that had gained a record. That was undone.
+**A name that is used for other times.** The next `at` failed if a used-up file was deleted and its name reused, while tiles held one of its records. Taking any other header for a deletion served that, but an independent tester (a model) then got old values from a file that had gained a record. That was undone.
+A task now looks for the held record's time in the new file, in that file's own units. The record stays if the file's times do not reach it, or if the file has the same values there. Otherwise the job fails as before.

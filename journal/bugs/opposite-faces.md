@@ -1,10 +1,19 @@
-# Arrays on opposite faces lie a cell apart
+# Arrays on opposite faces lay a cell apart
 
-Found by an independent tester (a model), with generated labels. **It is open, and no fix was built.**
+Found by an independent tester (a model), with generated labels.
 
-**How it showed.** A grid was given an array on eastern faces, and one with other names on western faces. One index then meant places a whole cell apart. Northern and southern faces do the same, and a field can then be labelled with the other's.
+**How it showed.** A grid was given an array on eastern faces, and one with other names on western faces. One index then meant places a whole cell apart. Northern and southern faces did the same, and a field could then be labelled with the other's.
 That happened in 8 of 480 generated cases that mix all four kinds of face, and in none of 470 with only eastern and northern ones.
 
-**Cause.** Each array is compared with one known coordinate, from which it may be staggered, and not with all of them. [Two such cases are fixed](rolled-array-after-a-staggered-one.md).
+**Cause.** Each array was compared with one known coordinate, from which it may be staggered, and not with all of them.
 
-**Test.** `test_so_do_eastern_faces_and_then_western_ones`, in `python/tests/test_other_coordinates.py`, is expected to fail.
+**Fix.** Once it is in order, it is compared with every known one. It is refused if a shift by one cell would put it on their points. Arrays with one name were refused for that already.
+The test for that also found a regional plane of western faces that was rolled onto the eastern ones, so that its first column became its last. Longitudes are now rolled only if their ends meet.
+
+It is not enough to ask whether some shift fits. On a grid that is turned by 45 degrees, one can fit for sound U and V points. So the arrays must also lie further apart than half a cell on each axis can explain.
+
+**Cost.** A script that wants both faces of each cell, under different names, must give one by position. Rolling the array would have changed that script's answer silently.
+
+**What remains.** On a grid whose axes are turned far from east and north, opposite faces lie too near to be told.
+
+**Test.** `test_opposite_faces_are_refused_unless_they_go_by_position` and `test_one_side_on_each_axis_is_not`, in `python/tests/test_other_coordinates.py`.

@@ -1,11 +1,11 @@
-# Places in radians are refused if only one side says so (open)
+# Places in radians were refused if only one side said so
 
 Found by an independent tester (a model), on fixes to labelled data.
 
 **How it showed.** Two arrays had the same `ulon` and `ulat` in radians, and only one had `units`. The second was refused. 82057b98 takes it.
 
-**Cause.** `orient` in `_io/auxiliary.py` turns each side into degrees by its own attribute. That came with the fix of a silent wrong answer, an array that was read upside down, so it has not been undone.
+**Cause.** `orient` in `_io/auxiliary.py` turned each side into degrees by its own attribute.
 
-**Fix.** None was built. A side with no units should be read like its counterpart.
+**Fix.** A side with no units is read like its counterpart, unless its numbers are over eight times as large, as degrees would be. A fixed limit of 2π would have taken a small region near the equator for radians.
 
-**Test.** `python/tests/test_places_in_radians.py` is expected to fail.
+**Test.** `python/tests/test_places_in_radians.py`.

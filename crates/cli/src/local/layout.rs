@@ -1,6 +1,6 @@
 //! What a local cluster is made of. It is kept in its folder, so that `up` can restart any part.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use stencil_net::{Access, Role};
@@ -9,7 +9,7 @@ use super::Shape;
 use super::ports::{Reservation, own_loopback};
 use crate::{Error, Result, folder, host};
 
-pub(super) const FILE: &str = "local.json";
+const FILE: &str = "local.json";
 const CONTROLLERS: u32 = 3;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -17,9 +17,6 @@ pub(crate) struct Layout {
     format: u32,
     pub controllers: Vec<String>,
     pub machines: Vec<Machine>,
-    /// The cluster's folder on each of its disks, or none if it has only its own.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub(super) disks: Vec<PathBuf>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -31,8 +28,6 @@ pub(crate) struct Machine {
 /// A controller or a node, as `up` starts it.
 pub(super) struct Part {
     pub role: &'static str,
-    /// Its number among those of its role.
-    pub index: usize,
     /// The name of its machine and of its folder.
     pub name: String,
     pub options: Vec<String>,
@@ -47,11 +42,7 @@ impl Layout {
     }
 
     /// A layout with no machines yet. Hold the reservations until the controllers listen.
-    pub(super) fn found(
-        cluster: &Path,
-        shape: &Shape,
-        disks: &[PathBuf],
-    ) -> Result<(Self, Vec<Reservation>)> {
+    pub(super) fn found(cluster: &Path, shape: &Shape) -> Result<(Self, Vec<Reservation>)> {
         if [Role::Cluster, Role::Client].iter().any(|role| cluster.join(role.file_name()).exists())
         {
             return Err(Error::bad_input(format!(
@@ -63,8 +54,7 @@ impl Layout {
         let ports = (0..shape.controllers.unwrap_or(CONTROLLERS)).map(|_| Reservation::new(ip));
         let ports = ports.collect::<Result<Vec<_>>>()?;
         let controllers = ports.iter().map(|port| port.address.to_string()).collect();
-        let disks = super::disks::found(cluster, disks)?;
-        Ok((Self { format: folder::FORMAT, controllers, machines: Vec::new(), disks }, ports))
+        Ok((Self { format: folder::FORMAT, controllers, machines: Vec::new() }, ports))
     }
 
     /// Adds machines, and resizes those that are not running.
@@ -116,7 +106,6 @@ impl Layout {
     pub(super) fn parts(&self, cluster: &Path) -> Vec<Part> {
         let controller = |(index, address)| Part {
             role: "controller",
-            index,
             name: format!("c{index}"),
             options: vec![format!("--advertise={address}")],
             cpus: Vec::new(),
@@ -128,7 +117,6 @@ impl Layout {
         let mut cpus = cpus.into_iter().flatten();
         let node = |(index, Machine { workers, cores }): (usize, Machine)| Part {
             role: "node",
-            index,
             name: machine_name(index),
             options: vec![
                 format!("--workers={workers}"),

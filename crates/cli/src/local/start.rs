@@ -14,7 +14,7 @@ use stencil_client::Cluster;
 use stencil_client::words::count;
 
 use super::layout::Part;
-use super::{Census, Layout, Shape, disks};
+use super::{Census, Layout, Shape};
 use crate::{Error, Exit, Program, Result, folder, host, private};
 
 /// How long `up` waits with no process becoming ready.
@@ -44,7 +44,7 @@ pub(crate) struct Up {
 pub(crate) fn up(
     program: &Program,
     cluster: &Path,
-    (shape, disks): (&Shape, &[PathBuf]),
+    shape: &Shape,
     lifetime: Lifetime,
     starts_afresh: bool,
 ) -> Result<Up> {
@@ -54,7 +54,7 @@ pub(crate) fn up(
     let _ = lock.lock();
     let (mut layout, _ports) = match Layout::read(&cluster)? {
         Some(layout) => (layout, Vec::new()),
-        None => Layout::found(&cluster, shape, disks)?,
+        None => Layout::found(&cluster, shape)?,
     };
     // Nodes must not start on the stores of a cluster whose controllers will refuse their logs.
     for part in layout.parts(&cluster) {
@@ -70,11 +70,7 @@ pub(crate) fn up(
     )?;
     layout.write(&cluster)?;
 
-    let is_new = layout
-        .parts(&cluster)
-        .iter()
-        .all(|part| layout.disks.iter().chain([&cluster]).all(|it| !it.join(&part.name).exists()));
-    disks::spread(&cluster, &layout)?;
+    let is_new = layout.parts(&cluster).iter().all(|part| !cluster.join(&part.name).exists());
     let starts_afresh = starts_afresh || is_new;
     let mut startup = Startup { program, cluster, lifetime, starts_afresh, children: Vec::new() };
     if let Err(error) = startup.until_ready(&layout, census) {
@@ -107,7 +103,7 @@ impl Startup<'_> {
             parts
                 .iter()
                 .filter(|part| !census.has(&part.name))
-                .try_for_each(|part| self.start(part, !layout.disks.is_empty()))?;
+                .try_for_each(|part| self.start(part))?;
             self.check_children()?;
             let absent = absentees(&client, layout, &census, self.lifetime);
             if absent == 0 {
@@ -123,7 +119,7 @@ impl Startup<'_> {
         }
     }
 
-    fn start(&mut self, part: &Part, has_zone: bool) -> Result<()> {
+    fn start(&mut self, part: &Part) -> Result<()> {
         if self.children.iter().any(|(name, _)| *name == part.name) {
             return Ok(());
         }
@@ -135,7 +131,6 @@ impl Startup<'_> {
         let mut command = self.program.command();
         command.arg(part.role).args(Census::marks(&self.cluster, &part.name));
         command.args(&part.options).arg("--quiet");
-        command.args(disks::zone(&data).filter(|_| has_zone).map(|zone| format!("--zone={zone}")));
         command.args((self.starts_afresh && part.role == "controller").then_some("--start-afresh"));
         // A config file's [node] and [controller] describe real machines, and not these.
         command.env("STENCIL_CONFIG", "").stdin(Stdio::null()).stdout(Stdio::null()).stderr(stderr);
