@@ -521,7 +521,8 @@ class Job(JobCore):
             start: The time at which the first mean begins; by default 0, unless that is a date
                 over a year earlier. If a resumed job begins a new store,
                 give the export's time, or else the first lower bound may be unknown.
-            overwrite: Whether to replace another job's output. Other files are never replaced.
+            overwrite: Whether to replace another job's output, or in a resume the later records
+                of a run that has finished. Other files are never replaced.
         """
         options = Options(dims, coords or {}, attrs or {}, dtype, levels, mean, start)
         with ExitStack() as learning:

@@ -42,7 +42,7 @@ class Salvage:
         self._try(partial(self._from_live_job, cluster, job))
 
     def before_cancelling(self, cluster: Folder, job: _native.Job) -> None:
-        """The same, but it also waits for a full disk, since there may be no checkpoint to retry."""
+        """The same, but it also waits for a full disk, since a retry may not be possible."""
 
         def attempt() -> None:
             self._say("completing the job's output first; press Ctrl-C again to give that up")

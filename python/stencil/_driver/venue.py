@@ -55,7 +55,7 @@ def export_if_temporary(cluster: _native.Cluster, name: str) -> None:
 
 
 def keep_interrupted(cluster: _native.Cluster, name: str) -> None:
-    """The same for a job that Ctrl-C has cancelled. On a cluster that lasts, it says how to go on."""
+    """The same for a job that Ctrl-C has cancelled. If the cluster lasts, it says how to go on."""
     if cluster.temporary_folder() is not None:
         return export_if_temporary(cluster, name)
     print(

@@ -115,7 +115,9 @@ def orient(
     """Adds to `picks` what puts the `given` coordinates in the order of the `known` ones.
     The order along the `settled` axes is decided already."""
     given = [it for it in given if len(it.dims) in (1, 2) and all(it.shape)]
-    known, given = _in_degrees(known, given)
+    is_radians = partial(_is_radians, others=[*known, *given])
+    given = [_in_degrees(it) if is_radians(it) else it for it in given]
+    known = [it._replace(values=np.degrees(it.values)) if is_radians(it) else it for it in known]
     _undo_roll(known, given, names, split, picks, settled)
     curved = {coordinates.geographic_kind(it.name, it.attrs) for it in given if len(it.dims) == 2}
     # The second pass refuses coordinates that call for different orders.
@@ -206,38 +208,23 @@ def _apart(earlier: Landmark, laid: Landmark) -> float:
     return _typical(laid.samples(axes) - earlier.samples(axes), laid.kind)
 
 
-def _in_degrees(
-    known: Sequence[Landmark], given: Sequence[Coordinate]
-) -> tuple[list[Landmark], list[Coordinate]]:
+def _is_radians(it: Coordinate | Landmark, others: Sequence[Coordinate | Landmark]) -> bool:
     """Places without units are read like their counterparts, if they are about as large."""
+    kind = coordinates.geographic_kind(it.name, it.attrs)
+    if kind is None or "units" in it.attrs:
+        return bool(kind) and str(it.attrs["units"]).lower() in ("rad", "radian", "radians")
+    alike = (each for each in others if coordinates.geographic_kind(each.name, each.attrs) == kind)
+    # A radian has 57 degrees, and this factor lies between that and 1.
+    return any(_is_radians(each, ()) and _size(it) <= 8 * _size(each) for each in alike)
 
-    def size(it: Landmark | Coordinate) -> float:
-        indices = tuple(np.unique(_sampled(length)) for length in it.shape)
-        return _typical(it.values if isinstance(it, Landmark) else it.read(indices), None)
 
-    def is_radians(it: Landmark | Coordinate) -> bool:
-        kind = coordinates.geographic_kind(it.name, it.attrs)
-        alike = (other for other in marked if kind == other[0])
-        if "units" in it.attrs:
-            return any(other is it for _, other in alike)
-        # A radian has 57 degrees, and this factor lies between that and 1.
-        return any(size(it) <= 8 * size(other) for _, other in alike)
+def _size(it: Coordinate | Landmark) -> float:
+    indices = tuple(np.unique(_sampled(length)) for length in it.shape)
+    return _typical(it.values if isinstance(it, Landmark) else it.read(indices), None)
 
-    both: list[Landmark | Coordinate] = [*known, *given]
-    marked = [
-        (kind, it)
-        for it in both
-        if str(it.attrs.get("units")).lower() in ("rad", "radian", "radians")
-        if (kind := coordinates.geographic_kind(it.name, it.attrs))
-    ]
 
-    def converted(it: Coordinate) -> Coordinate:
-        return it._replace(read=lambda at: np.degrees(it.read(at)))
-
-    return (
-        [it._replace(values=np.degrees(it.values)) if is_radians(it) else it for it in known],
-        [converted(it) if is_radians(it) else it for it in given],
-    )
+def _in_degrees(it: Coordinate) -> Coordinate:
+    return it._replace(read=lambda at: np.degrees(it.read(at)))
 
 
 def _undo_roll(

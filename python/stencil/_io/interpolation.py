@@ -184,7 +184,7 @@ class Interpolator:
         return checksum
 
     def _outlasts_its_file(self, record: int, held: Array, task: Task) -> bool:
-        """Whether another file has taken the name of a held record's, and does not contradict it."""
+        """Whether the name of a held record's file has gone to one that does not contradict it."""
         series = self._timeline.series
         if (file := series.locate(record)[0]).present_header() == file.header:
             return False

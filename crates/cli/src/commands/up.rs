@@ -18,7 +18,7 @@ pub(crate) struct Args {
     shape: Shape,
     #[command(flatten)]
     timeouts: timeouts::Options,
-    /// Folders on other disks, over which a new cluster spreads its checkpoints and its log
+    /// Folders on other disks, over which new machines and controllers are spread
     #[arg(long, value_name = "DIR,...", value_delimiter = ',')]
     disks: Vec<PathBuf>,
     /// If every controller's folder is empty, begin a new log, and give up the earlier one's jobs
@@ -29,13 +29,8 @@ pub(crate) struct Args {
 pub(crate) fn up(args: Args, context: &Context) -> Result<()> {
     let (folder, shape) = (&args.cluster.folder, &args.shape);
     let timeouts_changed = args.timeouts.save(folder)?;
-    let up = local::up(
-        &context.program,
-        folder,
-        (shape, &args.disks),
-        Lifetime::UntilDown,
-        args.start_afresh,
-    )?;
+    let wanted = (shape, &args.disks[..]);
+    let up = local::up(&context.program, folder, wanted, Lifetime::UntilDown, args.start_afresh)?;
     let (controllers, machines) = (&up.layout.controllers, &up.layout.machines);
     let workers = up.layout.workers();
     let cores: u64 = machines.iter().map(|m| u64::from(m.workers) * u64::from(m.cores)).sum();

@@ -130,7 +130,7 @@ impl Layout {
     }
 }
 
-fn machine_name(index: usize) -> String {
+pub(super) fn machine_name(index: usize) -> String {
     format!("m{index}")
 }
 

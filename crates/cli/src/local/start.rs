@@ -14,7 +14,7 @@ use stencil_client::Cluster;
 use stencil_client::words::count;
 
 use super::layout::Part;
-use super::{Census, Layout, Shape};
+use super::{Census, Layout, Shape, disks};
 use crate::{Error, Exit, Program, Result, folder, host, private};
 
 /// How long `up` waits with no process becoming ready.
@@ -44,7 +44,7 @@ pub(crate) struct Up {
 pub(crate) fn up(
     program: &Program,
     cluster: &Path,
-    shape: &Shape,
+    (shape, disks): (&Shape, &[PathBuf]),
     lifetime: Lifetime,
     starts_afresh: bool,
 ) -> Result<Up> {
@@ -72,6 +72,7 @@ pub(crate) fn up(
 
     let is_new = layout.parts(&cluster).iter().all(|part| !cluster.join(&part.name).exists());
     let starts_afresh = starts_afresh || is_new;
+    disks::spread(&cluster, &layout, disks)?;
     let mut startup = Startup { program, cluster, lifetime, starts_afresh, children: Vec::new() };
     if let Err(error) = startup.until_ready(&layout, census) {
         for (_, child) in &mut startup.children {
@@ -131,6 +132,9 @@ impl Startup<'_> {
         let mut command = self.program.command();
         command.arg(part.role).args(Census::marks(&self.cluster, &part.name));
         command.args(&part.options).arg("--quiet");
+        if disks::one_disk_warning(&self.cluster).is_none() {
+            command.args(disks::zone(&data).map(|zone| format!("--zone={zone}")));
+        }
         command.args((self.starts_afresh && part.role == "controller").then_some("--start-afresh"));
         // A config file's [node] and [controller] describe real machines, and not these.
         command.env("STENCIL_CONFIG", "").stdin(Stdio::null()).stdout(Stdio::null()).stderr(stderr);

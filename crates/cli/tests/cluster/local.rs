@@ -187,9 +187,10 @@ fn the_status_does_not_claim_that_copies_on_one_disk_survive_two_losses() {
 #[test]
 fn a_job_outlasts_the_loss_of_any_one_of_its_clusters_disks() {
     for lost in [0, 1] {
-        let (first, others) = (Home(TempDir::new().unwrap()), TempDir::new_in("/dev/shm").unwrap());
+        let first = Home(TempDir::new().unwrap());
+        let others = TempDir::new_in("/dev/shm").unwrap();
         let (lab, disk) = (Lab(first.0.path()), others.path().display());
-        lab.ask(&format!("up --machines 6 --cores 1 --disks {disk},{disk}"));
+        lab.ask(&format!("up --machines 6 --cores 1 --disks {disk}/a,{disk}/b"));
         let folders = ["m0", "m1", "m2"].map(|it| lab.0.join(it).canonicalize().unwrap());
         let folders = folders.each_ref().map(|it| it.parent().unwrap());
         assert!(folders[1] != folders[2] && folders[1].starts_with(others.path()));
@@ -200,13 +201,11 @@ fn a_job_outlasts_the_loss_of_any_one_of_its_clusters_disks() {
         lab.ask("down");
 
         std::fs::remove_dir_all(folders[lost]).unwrap();
-        if lost == 1 {
-            fails(&mut lab.command("up"), 2, "mount its disk, or delete the link");
-            for part in ["c1", "m1", "m4"] {
-                std::fs::remove_file(lab.0.join(part)).unwrap();
-            }
-        }
         let survivor = Borrowed(Lab(folders[1 - lost]));
+        fails(&mut survivor.0.command("up"), 2, "mount its disk, or delete the link");
+        for part in [format!("c{lost}"), format!("m{lost}"), format!("m{}", lost + 3)] {
+            std::fs::remove_file(folders[1 - lost].join(part)).unwrap();
+        }
         survivor.0.ask("up");
         assert_eq!(survivor.0.start(&job).digest(), reference(LONG_JOB));
         assert_eq!(survivor.0.count_events("sea", "finished"), 1);
