@@ -272,10 +272,10 @@ impl Tile {
         Self { width: 0, ..*self }.bytes_of(&self.land(grid, &grid.land, 0), 0)
     }
 
-    /// The stored bytes, margins included, that were land by an `earlier` mask and are not now.
-    pub fn opened_bytes(&self, grid: &Grid, earlier: &Option<Land>) -> Vec<Range<usize>> {
-        let [then, now] = [earlier, &grid.land].map(|mask| self.land(grid, mask, self.width));
-        self.bytes_of(&difference(&then, &now), self.width)
+    /// The stored bytes within `reach` of the interior that are sea, and were land in `then`.
+    pub fn opened_bytes(&self, grid: &Grid, then: &Option<Land>, reach: usize) -> Runs {
+        let [then, now] = [then, &grid.land].map(|mask| self.land(grid, mask, reach));
+        self.bytes_of(&difference(&then, &now), reach)
     }
 
     /// The stored bytes of `cells`, which index the box of the interior and `reach` cells around it.

@@ -92,8 +92,8 @@ impl Loader {
                     (spans.unzip(), array.margins(tile.width as u32));
                 let padded = Padded::new(interior.into_iter(), &margins);
                 // What kernels left on land is no data, so cells that are sea now stay as set up.
-                let opened =
-                    tile.opened_bytes(grid, &description.graph.land_of(task.schema, field));
+                let land = description.graph.land_of(task.schema, field);
+                let opened = tile.opened_bytes(grid, &land, tile.width);
                 let set_up = Vec::from_iter(opened.iter().map(|run| buffer[run.clone()].to_vec()));
                 array.read(geometry, &Region::new_with_ranges(&state), buffer, &padded)?;
                 for (run, bytes) in opened.into_iter().zip(set_up) {

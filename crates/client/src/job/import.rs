@@ -292,7 +292,7 @@ impl Import {
         let then = self.origin.contents.description.graph.land_of(schema, field);
         let mut tiles = structure.partitions().iter().filter_map(|&it| schema.tile(field, it));
         schema.tiled(field).is_some_and(|(_, grid)| {
-            then != grid.land && tiles.any(|it| !it.opened_bytes(grid, &then).is_empty())
+            then != grid.land && tiles.any(|it| !it.opened_bytes(grid, &then, 0).is_empty())
         })
     }
 
