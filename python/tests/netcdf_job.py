@@ -24,7 +24,8 @@ def add(u, rate):
 def simulate(job, steps, *words):
     options = dict(word.partition("=")[::2] for word in words)
     u = job.grid((40, 50), (2, 2), dims=("y", "x")).field("u", INITIAL, dims=("z", "y", "x"))
-    outputs = [job.output(path, u, attrs=ATTRS) for path in ("all.nc", "u_{year}-{month}.nc")]
+    shared = {"attrs": ATTRS, "overwrite": "overwrite" in options}
+    outputs = [job.output(path, u, **shared) for path in ("all.nc", "u_{year}-{month}.nc")]
     for step in job.steps(int(steps), stencil.State() if "declared" in options else None):
         job.launch(add, stencil.write(u), float(options.get("rate", 0.1)))
         for output in outputs:

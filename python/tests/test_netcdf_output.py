@@ -280,6 +280,7 @@ def test_each_record_appears_once_whatever_is_killed(own_cluster, state):
     check([0.1] * steps)
 
     # The same records stay, and those beyond the new end go. Other records replace them.
+    words += ("overwrite",)
     for more, rate in ((33, 0.1), (2, 0.5)):
         finish(
             drive(

@@ -133,7 +133,7 @@ def test_outputs_and_means_from_before_manifests_carry_on(cluster, tmp_path, kin
     cluster.run("cancel", "owners")
     finish(drive(cluster, tmp_path, steps, kind, *OUTPUTS, export="again"))
     check(tmp_path, steps)
-    finish(drive(cluster, tmp_path, 28, kind, *OUTPUTS, export="export"))
+    finish(drive(cluster, tmp_path, 28, kind, *OUTPUTS, "overwrite", export="export"))
     check(tmp_path, 28)
 
 
@@ -574,7 +574,7 @@ left = stencil.Job("left", workers=1)
 left._is_open = False
 left._native.leave("it was left")
 stencil.Job = lambda **options: Blockless("unseen", **options)
-main({steps - 21}, "declared", "u=u", "v=v")
+main({steps - 21}, "declared", "u=u", "v=v", "overwrite")
 raise SystemExit({code})
 """
     finish(drive(cluster, tmp_path, steps, "declared", "u=u", "v=v", export="early"))

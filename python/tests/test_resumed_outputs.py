@@ -128,7 +128,7 @@ def test_files_that_are_gone_or_cut_short_are_written_again(runs: Runs, steps: i
         cut_short(runs.folder / f"m_2000-0{month}.nc")
     for month in 4, 5:
         (runs.folder / f"m_2000-0{month}.nc").unlink()
-    runs([MONTHLY], steps=steps)
+    runs([MONTHLY], steps=steps, output={"overwrite": steps < 140})
     for first in range(0, steps + 1, 30):
         days = range(first or 10, min(first + 30, steps + 1), 10)
         runs.check(f"m_2000-0{first // 30 + 1}.nc", days)
