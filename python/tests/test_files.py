@@ -253,7 +253,7 @@ def test_a_resumed_job_that_ends_sooner_leaves_no_records_of_the_other(cluster, 
 import subprocess, sys, stencil
 with stencil.Job() as job:
     u = job.grid((4,), (2,)).field("u", 1.0)
-    output = job.output("out", u)
+    output = job.output("out", u, overwrite=True)
     output.write()
     job.end_iteration()
     job.wait()
