@@ -15,4 +15,4 @@ Only `status` said so. Such a cluster must still save, since rollbacks, exports 
 So each process is given its folder's device as its zone, whenever the machines' devices differ. That is measured at each start, so a second folder on the same file system, or a part that began afresh elsewhere, claims nothing.
 
 **What remains.** With no `--disks`, there is still one disk; `up`, `status` and `events` say so. A `checkpoint_saved` event counts machines, and not disks.
-Partitions and logical volumes of one disk count as several. The loss of a disk was tested by deleting its folder from a cluster that was down, with a tmpfs for the other disks.
+Partitions and logical volumes of one disk count as several. The loss of a disk was tested by deleting its folder from a cluster that was down, with a tmpfs for the other disks. The operator's steps after losing one of only two were not run.

@@ -15,9 +15,11 @@ use crate::{Error, Result, folder, private};
 /// Gives each new controller and machine a place, and brings the folders on `disks` up to date.
 pub(super) fn spread(cluster: &Path, layout: &Layout, disks: &[PathBuf]) -> Result<()> {
     let keys = [Role::Cluster, Role::Client].map(Role::file_name);
+    // A colon would split the paths that are listed in variables.
+    let name = format!("stencil-{}", layout.controllers[0].replace(':', "-"));
     let mut homes = vec![cluster.to_owned()];
     for disk in disks {
-        let home = private::create(&disk.join(format!("stencil-{}", layout.controllers[0])))?;
+        let home = private::create(&disk.join(&name))?;
         for name in keys.into_iter().chain(["controllers", "timeouts.toml", "local.json"]) {
             if let Ok(text) = fs::read_to_string(cluster.join(name)) {
                 folder::replace(&home.join(name), text.trim_end())?;
