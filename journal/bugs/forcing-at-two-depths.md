@@ -1,6 +1,6 @@
 # A forcing interpolated between files of different depths
 
-Found by an independent tester (a model), on labelled data.
+Found by an independent tester (a model), on labelled data. **It is open.** The fix below works, and is held back for its 60 lines: it is `_io/single_levels.py` in the commit "Fix bugs of files, kernels, outputs and the leader".
 
 **How it showed.** One file had a single level at 5 m, and the next at 500 m. Noon gave 252.5.
 
@@ -15,4 +15,4 @@ Comparing all such coordinates would refuse sound series, whose files each have 
 
 **Cost.** The driver reads one more number from each such file, once.
 
-**Test.** `python/tests/test_forcing_levels.py`.
+**Test.** `python/tests/test_forcing_levels.py`, whose refusals are expected to fail.

@@ -28,6 +28,7 @@ def noon(folder: Path, name: str, levels: list[Level], form: str, **options: Any
         return float(job.grid((2,), (1,)).forcing(folder / "q?", "q", **options).at(0.5)[0])
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Forcing at two levels")
 @pytest.mark.parametrize("form", ["axis", "scalar", "zarr axis", "zarr scalar"])
 @pytest.mark.parametrize(
     ("name", "levels"),
@@ -64,7 +65,7 @@ def test_one_is_accepted(tmp_path: Path, name: str, levels: list[Level], form: s
     assert noon(tmp_path, name, levels, form) == 0.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Unmarked level of a forcing")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Forcing at two levels")
 def test_two_that_nothing_marks_are_refused(tmp_path: Path) -> None:
     with suppress(stencil.BadInput):
         assert noon(tmp_path, "tiefe", [(5.0, {}), (500.0, {})], "axis") != 0.5

@@ -34,16 +34,6 @@ def geographic_attrs(name: str, attrs: Attributes) -> Attributes:
     return {"standard_name": kind, "units": units, **attrs}
 
 
-def is_vertical(name: str, attrs: Attributes) -> bool:
-    """Whether a coordinate gives levels, by its CF attributes or a usual name."""
-    # These are names such as deptht, heightAboveGround, plev, nav_lev, pressure_level and z_l.
-    usual = r"(depth|height|altitude).*|.*(depth|lev|levels?)|z(_?[a-z])?|s_rho|s_w|sigma|layer"
-    names = name.lower(), str(attrs.get("standard_name"))
-    is_marked = str(attrs.get("axis")).upper() == "Z" or "positive" in attrs
-    is_pressure = str(attrs.get("units")) in _PRESSURE_UNITS
-    return is_marked or is_pressure or any(re.fullmatch(usual, it) for it in names)
-
-
 def is_text(values: Array) -> bool:
     """Whether these coordinates are names."""
     return bool(values.size) and isinstance(values.flat[0], str | bytes)

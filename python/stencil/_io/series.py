@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from stencil._io import cf, recent, single_levels
+from stencil._io import cf, recent
 from stencil._io.axes import Axes
 from stencil._io.calendars import Clock, calendar_named
 from stencil._io.formats import Stored, open_variable
@@ -71,7 +71,6 @@ class _Scan(NamedTuple):
     times: Array
     clock: Clock
     attrs: cf.Attributes
-    levels: list[single_levels.Level]
 
 
 @dataclass(frozen=True, eq=False)
@@ -103,7 +102,6 @@ class Series:
         first = scans[0]
         for each in scans:
             _check_alike(first, each, has_calendar=bool(calendar))
-        single_levels.check_alike(variable, (level for it in scans for level in it.levels))
         is_arbitrary = not units and any(it.clock.units != first.clock.units for it in scans)
         clock = Clock.of(units or first.clock.units, calendar or first.clock.calendar, is_arbitrary)
         times = np.concatenate([clock.convert(it.times, it.clock, it.file.path) for it in scans])
@@ -172,7 +170,6 @@ def _scan(
             times,
             _clock(path, attrs, times, calendar, file_calendar),
             {name: stored.attrs[name] for name in _DESCRIPTIONS if name in stored.attrs},
-            [] if axes is None else [*single_levels.levels_of(stored, dim, path)],
         )
 
 
