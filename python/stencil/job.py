@@ -48,7 +48,8 @@ class Job(JobCore):
 
     It runs where `stencil run` or `stencil submit` says. Under plain `python` it runs on the
     cluster in `STENCIL_CLUSTER`, or else on one that it starts on this machine. An exception in
-    the block fails the job, and Ctrl-C cancels it. Without a `with` block, it ends with the script.
+    the block fails the job, and Ctrl-C cancels it; either keeps its last checkpoint. Without a
+    `with` block, it ends with the script.
 
     If the driver dies, run the same script again under the same name. It is given the answers that
     it had before until it has caught up, so it must not depend on the time or on unseeded chance.
@@ -520,7 +521,8 @@ class Job(JobCore):
             start: The time at which the first mean begins; by default 0, unless that is a date
                 over a year earlier. If a resumed job begins a new store,
                 give the export's time, or else the first lower bound may be unknown.
-            overwrite: Whether to replace another job's output. Other files are never replaced.
+            overwrite: Whether to replace another job's output, or in a resume the later records
+                of a run that has finished. Other files are never replaced.
         """
         options = Options(dims, coords or {}, attrs or {}, dtype, levels, mean, start)
         with ExitStack() as learning:
@@ -628,6 +630,7 @@ class Job(JobCore):
     def _cancel(self, cluster: _native.Cluster) -> None:
         try:
             cluster.cancel_own(self._native)
-            print(f"cancelled the job `{self.name}`", file=sys.stderr)
         except Error as error:
-            print(f"could not cancel the job `{self.name}`: {error}", file=sys.stderr)
+            return print(f"could not cancel the job `{self.name}`: {error}", file=sys.stderr)
+        print(f"cancelled the job `{self.name}`", file=sys.stderr)
+        venue.keep_interrupted(cluster, self.name)
