@@ -74,6 +74,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [falling-back.md](falling-back.md): when a job whose provisional checkpoint is lost can go back to the saved one.
 - [cheap-waits.md](cheap-waits.md): a checkpoint that a driver waits for reads again only what is new, and is not called saved.
 - [checkpoints-at-imposed-waits.md](checkpoints-at-imposed-waits.md): a checkpoint is put off past a wait that the script did not make, since it could hold a blow-up.
+- [disks-of-one-host.md](disks-of-one-host.md): `stencil up` uses the disks that it is given, as zones, and takes none unasked.
 - [zones.md](zones.md): no pack has all its copies in one zone, or only on preemptible machines.
 - [churn.md](churn.md): saves follow the last few failures; half the pace needs saves of 5 s; what snapshots in memory would buy.
 - [cheap-saves.md](cheap-saves.md): bulk frames, reading behind the writer, fewer wake-ups, and no lowered priority.
@@ -170,6 +171,7 @@ These replace much of what the entries above say about capture, machines and fil
 - [authentication.md](authentication.md): two certificates, no host names, no clock; default curves made handshakes five times slower.
 - [slurm-preemption.md](slurm-preemption.md): a preempted batch job exports during its grace, and a requeued one goes on from what it finds.
 - [formats.md](formats.md): versions are hashes of listings of the types, since nobody raised them by hand.
+- [export-only-upgrades.md](export-only-upgrades.md): a job runs only under the release that began it; and a search for dead code that found little.
 - [blow-ups.md](blow-ups.md): a second run saves the task that made the first NaN, failed or crashed, for a debugger.
 - [notebooks.md](notebooks.md): an interrupt stops the work and keeps the job, because the driver stays only a second ahead.
 - [wheel-and-site.md](wheel-and-site.md): Zig links the portable wheel, and its unwinder broke C++ kernels; MkDocs builds the site.
@@ -193,6 +195,9 @@ These replace much of what the entries above say about capture, machines and fil
 - [after-the-engine.md](after-the-engine.md): 4f84e802 in turn with 2c8e4fa on one host; every run, and the jobs that got slower.
 - [after-tiles-and-vectors.md](after-tiles-and-vectors.md): flat tiles, wide vectors and fewer wake-ups, timed on one host.
 - [goodput-on-one-host.md](goodput-on-one-host.md): the main job's roofline on one host; its "waiting for halos" was a queue for cores.
+- [where-the-time-goes.md](where-the-time-goes.md): the full-size main job on 32 and 250 machines, by phase and by machine.
+- [one-command-for-the-main-job.md](one-command-for-the-main-job.md): a cluster for each run, a machine that cuts itself off, and a reference that holds no state.
+- [sick-machines-on-one-host.md](sick-machines-on-one-host.md): stand-ins for shared machines, and how near they come.
 - [main-job-on-machines.md](main-job-on-machines.md): the headline, the full-size job, the ocean and the ring on separate machines.
 - [three-terabytes.md](three-terabytes.md): what is unknown about 3 TB on 1,200 workers, and what a run would cost.
 - [small-ocean.md](small-ocean.md): why the one-degree ocean is slower than MPI, and five rules for idle cores that did not clearly help.

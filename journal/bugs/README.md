@@ -461,6 +461,7 @@ So a case that a file says remains may have ended, and a script that it names in
 - [A redirected standard output was not rolled back after a restore](mpi-redirected-output-not-undone.md)
 - [A reference run of many ranks ran out of descriptors](mpi-reference-runs-out-of-files.md)
 - [A resume that was refused had already deleted results](mpi-refused-resume-deletes-results.md)
+- [An MPI export was useless once an output had been archived](mpi-resume-needs-every-output.md)
 - [A refused resume made `stencil retry` fail](mpi-refused-resume-prevents-retry.md)
 - [A replay did not notice that an input's link led to another file](mpi-replay-misses-a-moved-link.md)
 - [A cluster that was put back from a copy did not roll its ranks' files back](mpi-restored-cluster-skips-rollback.md)
@@ -766,10 +767,13 @@ So a case that a file says remains may have ended, and a script that it names in
 - [Stores can fill a small disk that controllers share (open)](small-disk-fills.md)
 - [Two tests failed once each, for no known cause (open)](two-unexplained-test-failures.md)
 - [A set-up call found the environment variable that another partition's had set](undone-call-keeps-its-environment.md)
-- [Arrays on opposite faces lie a cell apart](opposite-faces.md)
+- [A short trial from an export cut a finished run's output](trial-cuts-a-finished-output.md)
+- [Land that a resume opened held what kernels had left there](opened-land-holds-leftovers.md)
+- [Ctrl-C deleted every checkpoint](ctrl-c-deletes-checkpoints.md)
+- [Arrays on opposite faces lay a cell apart](opposite-faces.md)
 - [Kernels get an older set-up call's value from a global plugin](global-plugin-has-an-older-set-up.md)
 - [Two libraries swap their `stencil_init` values in a block that is not noted](swapped-init-in-an-unseen-block.md)
-- [Tasks that write NetCDF-3 snapshots cannot be resumed over later ones](netcdf-3-snapshots-stop-a-resume.md)
+- [Tasks that wrote NetCDF-3 snapshots could not be resumed over later ones](netcdf-3-snapshots-stop-a-resume.md)
 - [A kernel that touched a file could not be resumed](touch-stops-a-resume.md)
-- [Places in radians are refused if only one side says so (open)](radians-on-one-side.md)
+- [Places in radians were refused if only one side said so](radians-on-one-side.md)
 - [Five tests searched all of pytest's objects in each step](tests-search-all-of-pytest.md)
