@@ -85,6 +85,19 @@ def test_but_not_one_that_a_shared_library_keeps(keeping: str) -> None:
     check(stencil.Library, link("k", text, "-lzblas"), calls=1)
 
 
+def test_no_task_meets_another_copy_s_call_halfway() -> None:
+    """An audit's copy gives the shared library a new table, and pauses before it fills that."""
+    link("zblas", "double *kept;")
+    top = TOP.format("#include <unistd.h>\nextern double *kept;")
+    call = "kept = table = calloc(1, 8); usleep(100000); *table = x"
+    text = KERNELS.format(top, call, "(usleep(5000), *kept)")
+    with stencil.Job(reference=True) as job:
+        library = stencil.Library(link("k", text, "-lzblas"))
+        u = job.grid((64,), (64,)).field("u")
+        job.launch(library.setup, 7.0)
+        assert results(job, u, library.fill) == [7]
+
+
 def test_nor_the_buffer_of_a_stream() -> None:
     """It stands for `stdout`, which outlasts every copy too."""
     link("zblas", "void *stream;")
@@ -98,8 +111,27 @@ def test_nor_the_buffer_of_a_stream() -> None:
         assert results(job, u, library.fill) == [9000]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Set-up that leaks")
 def test_so_are_those_that_have_grown() -> None:
     grows = f"void *volatile small = malloc(8); table = realloc(small, 8 * {COUNT})"
     text = KERNELS.format(TOP.format("void *untracked = dlopen;"), MAKE.format(grows), MIDDLE)
     check(stencil.Library, link("k", text), calls=1)
+
+
+def in_small_tables(top: str, *flags: str) -> str:
+    """The call allocates as much in blocks of a page. It is made in spare copies, after the first."""
+    top = TOP.format(f'double *tables[1024]; void stencil_init(void) {{ remove("none"); }} {top}')
+    call = f"""if (task->partition < 0) puts("");
+  for (int i = 0; i < {COUNT}; i++) {{
+    if (i % 512 == 0) table = tables[i / 512] = malloc(4096);
+    table[i % 512] = x;
+  }}"""
+    return link("k", KERNELS.format(top, call, "*table"), *flags)
+
+
+def test_so_are_small_ones() -> None:
+    check(stencil.Library, in_small_tables(""))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Set-up that leaks")
+def test_so_are_small_ones_that_shared_code_may_know() -> None:
+    check(stencil.Library, in_small_tables("", *INSTALLED))

@@ -1,8 +1,8 @@
 //! Keeps account of the blocks that one copy of a library allocates.
 //!
 //! They are a part of its [memory](super::memory). Also, unloading a library frees none of them, and
-//! audits load it again and again. So their pages go back to the system. The blocks themselves stay
-//! allocated: if they were freed, the next copy would get them with their contents, and would not be fresh.
+//! audits load it again and again. So they are freed with it. They are cleared first, or the next copy
+//! would get them with their contents, and would not be fresh.
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
@@ -130,14 +130,21 @@ impl Allocations {
     /// Forgets the blocks that are left.
     ///
     /// # Safety
-    /// If it `may_discard` their contents, no code may know of them any more, or have freed one unseen.
-    pub unsafe fn close(&self, may_discard: bool) {
+    /// If it `may_free` them, no code may know of them any more, or have freed one unseen.
+    pub unsafe fn close(&self, may_free: bool) {
         self.end_comparison();
-        for (address, bytes) in std::mem::take(&mut *self.0.lock()).sizes {
-            let pages = whole_pages(address, bytes);
-            if may_discard && !pages.is_empty() {
-                // SAFETY: these pages lie within the block, and the caller vouches for the rest.
-                unsafe { libc::madvise(pages.start as _, pages.len(), libc::MADV_DONTNEED) };
+        let blocks = std::mem::take(&mut *self.0.lock()).sizes;
+        for (address, bytes) in blocks.into_iter().filter(|_| may_free) {
+            let (pages, end) = (whole_pages(address, bytes), address + bytes);
+            // SAFETY: all of these lie within the block, and the caller vouches for the rest.
+            unsafe {
+                for edge in [address..pages.start.min(end), pages.end.max(address)..end] {
+                    libc::explicit_bzero(edge.start as _, edge.len());
+                }
+                if !pages.is_empty() {
+                    libc::madvise(pages.start as _, pages.len(), libc::MADV_DONTNEED);
+                }
+                libc::free(address as _);
             }
         }
     }
@@ -267,7 +274,7 @@ extern "C" fn posix_memalign(out: &mut *mut c_void, alignment: usize, bytes: usi
 unsafe extern "C" fn realloc(address: *mut c_void, bytes: usize) -> *mut c_void {
     forget(address);
     // SAFETY: the arguments are passed on.
-    note(unsafe { libc::realloc(address, bytes) }, bytes)
+    note(sealed::allocate(bytes, true, |bytes| unsafe { libc::realloc(address, bytes) }), bytes)
 }
 
 unsafe extern "C" fn reallocarray(address: *mut c_void, count: usize, size: usize) -> *mut c_void {

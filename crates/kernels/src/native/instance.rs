@@ -33,6 +33,7 @@ use super::shim::Shim;
 use super::sibling::Sibling;
 use super::statics::{self, Statics, is_on_heap};
 use super::stops;
+use super::turns::{Entered, Phase};
 use super::units::{self, Units};
 use super::{clashes, fortran_options, printing, reads, restorable, sealed};
 use crate::Signature;
@@ -497,6 +498,7 @@ pub struct Instance {
     leaks_unseen: bool,
     /// Whether the pages of its blocks go back to the system when it is unloaded.
     discards_blocks: bool,
+    links_to_installed: bool,
     reaches_unseen_state: bool,
     can_be_restored: bool,
     outreaches_backups: bool,
@@ -526,6 +528,7 @@ impl Instance {
     }
 
     fn open(image: &Image, copies: Copies, voice: Voice) -> Result<Self, KernelError> {
+        let _turn = image.links_to_installed().then(|| Phase::SetUp.enter());
         let instance = Self::open_in_order(image, copies, voice)?;
         if image.is_own_init_last.get().is_some() && !image.can_track_blocks() {
             instance.process.allocations.stop();
@@ -620,6 +623,7 @@ impl Instance {
             is_permanent: image.starts_threads(),
             leaks_unseen: image.has_thread_locals(),
             discards_blocks: image.keeps_its_blocks(),
+            links_to_installed: image.links_to_installed(),
             reaches_unseen_state: image.reaches_unseen_state(),
             can_be_restored: image.can_be_restored(),
             outreaches_backups: image.outreaches_backups(),
@@ -693,6 +697,11 @@ impl Instance {
         Ok(Function { root, offset: address - self.roots[root].base })
     }
 
+    /// Waits until no instance is in the other phase, if they may share an installed library.
+    pub fn enter(&self, phase: Phase) -> Option<Entered> {
+        self.links_to_installed.then(|| phase.enter())
+    }
+
     /// Runs one task.
     pub fn run(
         &mut self,
@@ -701,7 +710,7 @@ impl Instance {
         environment: Environment,
         task: &mut Task<'_>,
     ) -> Result<(), KernelError> {
-        let entry = self.entry(function);
+        let (entry, _turn) = (self.entry(function), self.enter(Phase::Task));
         let call = || flushed(self.threads.hold(|| calls::call(entry, signature, task)));
         match self.process.run(environment, false, call) {
             (Ok(()), true) => {

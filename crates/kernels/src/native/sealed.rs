@@ -116,6 +116,7 @@ pub fn address_of(name: &str, with_new: bool) -> Option<usize> {
         _ if !*IS_POSSIBLE => return None,
         "malloc" => malloc as *const (),
         "calloc" => calloc as _,
+        "realloc" => realloc as _,
         "aligned_alloc" => aligned_alloc as _,
         "posix_memalign" => posix_memalign as _,
         "setvbuf" => setvbuf as _,
@@ -164,6 +165,11 @@ extern "C" fn malloc(bytes: usize) -> *mut c_void {
 extern "C" fn calloc(count: usize, size: usize) -> *mut c_void {
     // SAFETY: it takes any size, and refuses one that has overflowed.
     allocate(count.saturating_mul(size), false, |bytes| unsafe { libc::calloc(1, bytes) })
+}
+
+unsafe extern "C" fn realloc(address: *mut c_void, bytes: usize) -> *mut c_void {
+    // SAFETY: the block is passed on, and again only if that has failed.
+    allocate(bytes, false, |bytes| unsafe { libc::realloc(address, bytes) })
 }
 
 extern "C" fn aligned_alloc(alignment: usize, bytes: usize) -> *mut c_void {

@@ -19,6 +19,7 @@ use super::instance::{Conduct, Function, Image, Instance, Visible, Voice};
 use super::memory::Backup;
 use super::sealed::Tables;
 use super::sibling::Sibling;
+use super::turns::Phase;
 use crate::files::{self, Occasion};
 use crate::{Role, Signature};
 
@@ -133,8 +134,9 @@ impl Setups {
         progress: &mut Progress,
         task: &Task<'_>,
     ) -> Result<(), KernelError> {
-        (progress.hashes.len()..self.calls.len())
-            .try_for_each(|_| self.make_next(instance, progress, task))
+        let mut missed = progress.hashes.len()..self.calls.len();
+        let _turn = (!missed.is_empty()).then(|| instance.enter(Phase::SetUp));
+        missed.try_for_each(|_| self.make_next(instance, progress, task))
     }
 
     /// Runs another partition's `task` of the newest call, which `instance` has made.
@@ -148,6 +150,7 @@ impl Setups {
         if progress.is_once {
             return Ok(());
         }
+        let _turn = instance.enter(Phase::SetUp);
         let mut superseded;
         if progress.undo(instance, task) {
             superseded = std::mem::take(&mut progress.own_tables);

@@ -1,10 +1,12 @@
-//! Runs a process's native code on one thread at a time, once its instances share a
-//! [plugin](super::plugins), whose statics may be scratch space.
+//! Keeps the instances of a process out of each other's way, in the code that they share.
+//!
+//! Once that includes a [plugin](super::plugins), whose statics may be scratch space, native code runs
+//! on one thread at a time. Set-ups may change an installed library, so no task runs beside one.
 
 use std::cell::RefCell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 static ARE_NEEDED: AtomicBool = AtomicBool::new(false);
 static TURN: Mutex<()> = Mutex::new(());
@@ -29,6 +31,44 @@ pub fn during<T>(action: impl FnOnce() -> T) -> T {
     OWN.set(Thread::Running(ARE_NEEDED.load(Relaxed).then(|| TURN.lock())));
     let _running = Running;
     action()
+}
+
+/// What an instance that links to installed libraries is doing. Set-ups have precedence.
+#[derive(Clone, Copy)]
+pub enum Phase {
+    SetUp,
+    Task,
+}
+
+/// How many threads have entered each phase. Set-ups that wait count too.
+static ENTERED: Mutex<[usize; 2]> = Mutex::new([0; 2]);
+static HAS_EMPTIED: Condvar = Condvar::new();
+
+/// Keeps other threads from the opposite phase, until it is dropped.
+pub struct Entered(Phase);
+
+impl Phase {
+    pub fn enter(self) -> Entered {
+        let mut entered = ENTERED.lock();
+        if let Self::Task = self {
+            HAS_EMPTIED.wait_while(&mut entered, |it| it[Self::SetUp as usize] > 0);
+        }
+        entered[self as usize] += 1;
+        if let Self::SetUp = self {
+            HAS_EMPTIED.wait_while(&mut entered, |it| it[Self::Task as usize] > 0);
+        }
+        Entered(self)
+    }
+}
+
+impl Drop for Entered {
+    fn drop(&mut self) {
+        let mut entered = ENTERED.lock();
+        entered[self.0 as usize] -= 1;
+        if entered[self.0 as usize] == 0 {
+            HAS_EMPTIED.notify_all();
+        }
+    }
 }
 
 /// Has all later code take turns, and waits for the turn of the code that calls this.
