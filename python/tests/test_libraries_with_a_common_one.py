@@ -199,8 +199,11 @@ def of_three(last_call: str) -> list[float]:
 
 
 def test_a_third_is_not_left_without_their_calls() -> None:
-    with pytest.raises(stencil.JobFailed, match="already allocated"):
-        of_three("dt = x")
+    assert of_three("") == [1]
+
+
+def test_nor_is_one_refused_that_needs_neither() -> None:
+    assert of_three("dt = x") == [3]
 
 
 @pytest.mark.xfail(
