@@ -6,15 +6,10 @@
 
 **Cause.** Such libraries [are loaded together](common-library-is-split.md), as in one program, where that is an error.
 
-**Fix.** If `stencil_init` or a set-up call finds an array allocated, the kernel runs in a copy that has none of the other libraries. Such libraries are no program together, so that is all that they can mean.
+**Fix.** [A muted trial](../common-libraries.md) finds such libraries before any of them runs for the job, and each then has its own copy.
 
-At first that held for any number of libraries. An independent tester (a model) found that a third, which allocated nothing, then silently lost what the others had set. So it holds only for two.
+A first fix waited for Fortran's "already allocated", and only between two libraries. An independent tester (a model) found that three still failed, as did a common library that stops or opens its log again. The failed attempt also left a log's header twice.
 
-**Not chosen.** Doing so after any failure: one machine that lacks a file would then give another answer. So might one partition that finds a log open.
+**What remains.** A common library that throws a C++ exception when it is set up again still ends its worker.
 
-**Cost.** Each kernel's first task on a core tries the joint copy, so Fortran's message is printed, and what the calls print before it comes again.
-
-**What remains.** A common library that stops when it is set up twice, or opens its log again, still fails the job, as in one program. So do three libraries of which two allocate the array.
-What the failed attempt has done to files stays, as that tester also found: a log's header comes twice, and a summary that every partition writes is refused as a race. No fix for that has been built.
-
-**Test.** `test_each_may_set_it_up` and the next three in `python/tests/test_libraries_with_a_common_one.py`.
+**Test.** `test_each_may_set_it_up` and those after it, in `python/tests/test_libraries_with_a_common_one.py`.

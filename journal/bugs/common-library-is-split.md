@@ -8,7 +8,7 @@
 
 **Fix.** A kernel follows the set-up calls of every library that shares a shipped file with its own, and those libraries are loaded into the same copies. Such a call's name begins with its library's hash, so no stored type changed. A refusal was the other option, but it would have met sound libraries that only share a NetCDF.
 
-**Cost.** Such libraries are loaded once more for each other. If both allocate the same shared array, [they stay apart](common-library-is-set-up-twice.md).
+**Cost.** Such libraries are loaded once more for each other. If each sets the common one up, [they may stay apart](../common-libraries.md).
 
 That put the other library's calls in each kernel's record, so a job that an earlier release had begun could not go on, as an independent tester (a model) found. New jobs now carry a note, and one without it keeps its split variables until it is exported and resumed.
 

@@ -1,6 +1,7 @@
 """Libraries that share a common one keep their own flags, and their own `stencil_init`."""
 
 import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -119,7 +120,6 @@ extern "C" void set(double x) { name = "sea"; if (%s) table.assign(9, x); g = ta
     assert after_inits(job, u) == [1025, 917]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Swapped stencil_init")
 def test_so_it_does_in_a_block_that_the_system_allocates() -> None:
     source = "double *g; void set(double x) { if (!g) g = valloc(8); *g = x; }"
     link("common", f"#include <stdlib.h>\n{source}")
@@ -128,9 +128,55 @@ def test_so_it_does_in_a_block_that_the_system_allocates() -> None:
     assert found == [1025, 917]
 
 
-def after_inits(job: stencil.Job, u: stencil.Field) -> list[float]:  # noqa: F811
+@pytest.mark.parametrize(
+    "common",
+    [
+        "double d, *g = &d; int n; int set(double x) { *g = x; return ++n; }",
+        "double *g; int set(double x) { g = g ? g : valloc(8); *g = x; return 0; }",
+        "double *g; int set(double x) { if (!*g) *g = x; return 0; }"
+        "__attribute__((constructor)) void make(void) { *(g = valloc(8)) = 0; }",
+        "double d, *g = &d; int set(double x) { if (*g) exit(1); *g = x; return 0; }",
+        "double d, *g = &d; int set(double x) { assert(!*g); *g = x; return 0; }",
+    ],
+    ids=["numbered", "unseen", "constructed", "exits", "asserts"],
+)
+def test_so_it_does_if_it_keeps_what_it_is_given(
+    job: stencil.Job,
+    u: stencil.Field,  # noqa: F811
+    common: str,
+) -> None:
+    link("common", f"#include <assert.h>\n#include <stdlib.h>\n{common}")
+    init = "static int n; int set(double); void stencil_init(void) { n = set(%d); }"
+    assert after_inits(job, u, init) == [1025, 917]
+
+
+@pytest.mark.parametrize(
+    "inits",
+    [("own = 1", "own = 2"), ("own = 1", "g = 5"), ("g = 5", "own = 2"), ("g = 5", "g = 5")],
+    ids=["neither", "the reader", "the writer", "both alike"],
+)
+def test_calls_reach_it_unless_the_inits_disagree(
+    job: stencil.Job,
+    u: stencil.Field,  # noqa: F811
+    inits: tuple[str, str],
+) -> None:
+    link("common", "double g, dt;")
+    top = "extern double g, dt; static double own; void stencil_init(void) { %s; }"
+    a, b = (
+        stencil.Library(link(name, KERNELS.format(top % init, "dt = x", "dt"), "-lcommon"))
+        for name, init in zip("ab", inits, strict=True)
+    )
+    job.launch(a.setup, 3.0)
+    assert results(job, u, a.fill, b.fill) == [3, 3]
+
+
+def after_inits(
+    job: stencil.Job,
+    u: stencil.Field,  # noqa: F811
+    init: str = "void set(double); void stencil_init(void) { set(%d); }",
+) -> list[float]:
     """What two libraries find in the common one, which their `stencil_init` give 1025 and 917."""
-    top = "extern double *g; double dt; void set(double); void stencil_init(void) { set(%d); }"
+    top = f"extern double *g; double dt; {init}"
     a, b = (
         stencil.Library(link(f"k{it}", KERNELS.format(top % it, "dt = x", "*g"), "-lcommon"))
         for it in (1025, 917)
@@ -206,14 +252,10 @@ def test_nor_is_one_refused_that_needs_neither() -> None:
     assert of_three("dt = x") == [3]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=stencil.JobFailed, reason="Common library that is set up twice"
-)
 def test_three_may_set_it_up() -> None:
     assert of_three("grid_init(x)") == [3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Common library that is set up twice")
 def test_a_call_that_sets_it_up_again_logs_once() -> None:
     line = "gfortran", "-shared", "-fPIC", put("grid.f90", GRID), "-o", "libgrid.so"
     subprocess.run(line, check=True)
@@ -225,3 +267,83 @@ def test_a_call_that_sets_it_up_again_logs_once() -> None:
             text = KERNELS.format(top, call % name, "0")
             job.launch(stencil.Library(link(name, text, "-lgrid")).setup, 1.0)
     assert Path("b.log").read_text() == "header"
+
+
+def test_each_may_open_its_log(job: stencil.Job, u: stencil.Field) -> None:  # noqa: F811
+    opens = "open(newunit=i, file='grid.log', position='append'); if (.not. allocated(table)) "
+    source = put("grid.f90", GRID.replace("    allocate(", f"{opens}allocate("))
+    subprocess.run(["gfortran", "-shared", "-fPIC", source, "-o", "libgrid.so"], check=True)
+    text = KERNELS.format(
+        "double second(void); void grid_init(double);", "grid_init(x)", "second()"
+    )
+    a, b = (stencil.Library(link(name, text, "-lgrid")) for name in "ab")
+    job.launch(a.setup, 1.0)
+    job.launch(b.setup, 2.0)
+    assert results(job, u, a.fill, b.fill) == [1, 2]
+
+
+@pytest.mark.parametrize("refusal", ["exit(1)", "assert(!g)", "return 1"])
+def test_it_may_refuse_a_second_call(job: stencil.Job, u: stencil.Field, refusal: str) -> None:  # noqa: F811
+    """Each call first writes a summary."""
+    link("common", "double g;")
+    top = "#include <assert.h>\n#include <stdio.h>\nextern double g;"
+    call = f"""FILE *summary = fopen("%s.txt", "w"); fprintf(summary, "%%g", x); fclose(summary);
+  if (g) {refusal};
+  g = x"""
+    a, b = (
+        stencil.Library(link(name, KERNELS.format(top, call % name, "g"), "-lcommon"))
+        for name in "ab"
+    )
+    job.launch(a.setup, 1.0)
+    job.launch(b.setup, 2.0)
+    assert results(job, u, a.fill, b.fill) == [1, 2]
+    assert [Path(f"{name}.txt").read_text() for name in "ab"] == ["1", "2"]
+
+
+def test_a_call_that_fails_by_itself_fails_the_job() -> None:
+    link("common", "double g;")
+    text = KERNELS.format("extern double g;", "if (x < 0) return 1; g = x", "g")
+    a, b = (stencil.Library(link(name, text, "-lcommon")) for name in "ab")
+    with pytest.raises(stencil.JobFailed, match="returned 1"), stencil.Job(reference=True) as job:
+        job.grid((1,), (1,)).field("u")
+        job.launch(a.setup, 1.0)
+        job.launch(b.setup, -1.0)
+
+
+def test_a_later_kernel_does_not_need_the_calls_files(
+    job: stencil.Job,
+    u: stencil.Field,  # noqa: F811
+) -> None:
+    link("common", "double g;")
+    top = "#include <stdio.h>\nextern double g;"
+    call = """FILE *in = fopen("%s.txt", "r");
+  if (x) { if (g || !in || fscanf(in, "%%lf", &g) < 1) return 1; }
+  if (in) fclose(in)"""
+    libraries = []
+    for name, value in ("a", "1"), ("b", "2"):
+        put(f"{name}.txt", value)
+        libraries.append(
+            stencil.Library(link(name, KERNELS.format(top, call % name, "g"), "-lcommon"))
+        )
+        job.launch(libraries[-1].setup, 1.0)
+    job.wait()
+    for name in "ab":
+        Path(f"{name}.txt").unlink()
+    job.launch(libraries[0].setup, 0.0)
+    assert results(job, u, *(it.fill for it in libraries)) == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Common library that is set up twice")
+def test_it_may_throw_at_a_second_call() -> None:
+    source = 'double g; extern "C" void set(double x) { if (g) throw 1; g = x; }'
+    line = "c++", "-shared", "-fPIC", put("common.cc", source), "-o", "libcommon.so"
+    subprocess.run(line, check=True)
+    for name in "ab":
+        link(name, KERNELS.format("void set(double);", "set(x)", "0"), "-lcommon")
+    script = """import stencil
+with stencil.Job(reference=True) as job:
+    job.grid((1,), (1,)).field("u")
+    for name in "ab":
+        job.launch(stencil.Library(f"lib{name}.so").setup, 1.0)
+"""
+    assert subprocess.run([sys.executable, "-c", script], check=False).returncode == 0

@@ -35,12 +35,6 @@ struct Blocks {
     bytes: usize,
     /// Those that were allocated after the mark. `None` if freeing them would not undo all since then.
     added: Option<BTreeSet<usize>>,
-    /// Whether no more are noted.
-    has_stopped: bool,
-    /// Those that [`compared_new`] has noted. The C++ library may free them unseen.
-    compared: Vec<usize>,
-    /// Whether that notes no more.
-    is_compared: bool,
 }
 
 impl Blocks {
@@ -115,24 +109,11 @@ impl Allocations {
         self.during(false, || blocks.into_iter().for_each(|address| unsafe { free(address as _) }));
     }
 
-    /// Forgets the blocks that were noted only to compare copies, and notes no more of those.
-    pub fn end_comparison(&self) {
-        let mut blocks = self.0.lock();
-        blocks.is_compared = true;
-        std::mem::take(&mut blocks.compared).into_iter().for_each(|it| blocks.remove(it));
-    }
-
-    /// Forgets its blocks and notes no more, like a copy that is not linked to [`address_of`].
-    pub fn stop(&self) {
-        *self.0.lock() = Blocks { has_stopped: true, ..Blocks::default() };
-    }
-
     /// Forgets the blocks that are left.
     ///
     /// # Safety
     /// If it `may_free` them, no code may know of them any more, or have freed one unseen.
     pub unsafe fn close(&self, may_free: bool) {
-        self.end_comparison();
         let blocks = std::mem::take(&mut *self.0.lock()).sizes;
         for (address, bytes) in blocks.into_iter().filter(|_| may_free) {
             let (pages, end) = (whole_pages(address, bytes), address + bytes);
@@ -191,11 +172,6 @@ pub fn address_of(name: &str, with_new: bool) -> Option<usize> {
     Some(function as usize)
 }
 
-/// The same for a copy that is compared with another, and whose `new` is otherwise not noted.
-pub fn address_for_comparison(name: &str) -> Option<usize> {
-    matches!(name, "_Znwm" | "_Znam").then_some(compared_new as *const () as usize)
-}
-
 fn with_noting_owner(is_large: bool, action: impl FnOnce(&mut Blocks)) {
     let (owner, notes) = OWNER.get();
     if notes || is_large && !owner.is_null() {
@@ -207,9 +183,6 @@ fn with_noting_owner(is_large: bool, action: impl FnOnce(&mut Blocks)) {
 fn note(address: *mut c_void, bytes: usize) -> *mut c_void {
     if !address.is_null() {
         with_noting_owner(bytes >= LARGE_BYTES, |blocks| {
-            if blocks.has_stopped {
-                return;
-            }
             blocks.bytes += bytes;
             blocks.bytes -= blocks.sizes.insert(address as usize, bytes).unwrap_or(0);
             blocks.added.iter_mut().for_each(|added| _ = added.insert(address as usize));
@@ -238,17 +211,6 @@ unsafe extern "C" fn malloc(bytes: usize) -> *mut c_void {
 unsafe extern "C-unwind" fn new(bytes: usize) -> *mut c_void {
     // SAFETY: it takes any size.
     or_plain_new(unsafe { malloc(bytes.max(1)) }, bytes)
-}
-
-unsafe extern "C-unwind" fn compared_new(bytes: usize) -> *mut c_void {
-    let mut is_noted = false;
-    with_noting_owner(false, |blocks| is_noted = !blocks.is_compared);
-    // SAFETY: both take any size.
-    let address = unsafe { if is_noted { new(bytes) } else { sealed::new(bytes) } };
-    if is_noted {
-        with_noting_owner(false, |blocks| blocks.compared.push(address as usize));
-    }
-    address
 }
 
 unsafe extern "C" fn calloc(count: usize, size: usize) -> *mut c_void {

@@ -10,7 +10,6 @@ use std::ffi::{c_int, c_void};
 use std::fs::File;
 use std::io::Write;
 use std::ops::Range;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use libloading::os::unix::{Library, RTLD_LAZY, RTLD_LOCAL, RTLD_NOW};
@@ -25,7 +24,7 @@ use super::context::Environment;
 use super::elf::Elf;
 use super::generators::{FortranSeed, Generators, Position, RandomSeed};
 use super::linker::{self, locate, path};
-use super::memory::{Backup, Contents, Reached, SNAPSHOT_BYTES_MAX, Snapshot};
+use super::memory::{Backup, Reached, SNAPSHOT_BYTES_MAX, Snapshot};
 use super::openmp::{self, Threads};
 use super::plugins::{Links, Plugins};
 use super::redirect::{self, OwnVariables};
@@ -46,6 +45,7 @@ fn is_random(function: &str) -> bool {
 }
 
 /// The files from which instances are made.
+#[derive(Default)]
 pub struct Image {
     /// The one with the kernels is first.
     files: Vec<(String, Elf)>,
@@ -59,10 +59,10 @@ pub struct Image {
     roots: Vec<Root>,
     /// The names that take [aliases](clashes).
     clashes: BTreeSet<String>,
-    /// How many of the files, from the first, are the library's own and not only its siblings'.
-    own_files: usize,
-    /// Whether the library's `stencil_init` follows those of its siblings. The first instance finds out.
-    is_own_init_last: OnceLock<bool>,
+    /// The places of the files that several of the roots have.
+    common: BTreeSet<usize>,
+    /// Whether its instances only [try](super::apart) the set-ups.
+    is_on_trial: bool,
 }
 
 /// A file with kernels.
@@ -79,18 +79,11 @@ struct Root {
 impl Image {
     pub fn new(uses_loaded_files: bool) -> Self {
         print_by_line();
-        let (files, imports, compared, roots, clashes) = Default::default();
-        let (own_files, is_own_init_last) = Default::default();
-        Self {
-            files,
-            imports,
-            compared,
-            uses_loaded_files,
-            roots,
-            clashes,
-            own_files,
-            is_own_init_last,
-        }
+        Self { uses_loaded_files, ..Self::default() }
+    }
+
+    pub fn for_trials() -> Self {
+        Self { is_on_trial: true, ..Self::default() }
     }
 
     /// Adds the library itself, or then a sibling, with those of its files that are new.
@@ -107,18 +100,20 @@ impl Image {
         let hash = xxh3_64(&own.bytes);
         // One library of kernels may link to another. A file with kernels has no name to link to.
         let is_own = |it: &(String, Elf)| it.0 != name && it.1.bytes == own.bytes;
-        let index = self.files.iter().position(is_own).unwrap_or_else(|| {
+        let known = self.files.iter().position(is_own);
+        self.common.extend(known);
+        let index = known.unwrap_or_else(|| {
             self.files.push((name.clone(), own));
             self.files.len() - 1
         });
         self.roots.push(Root { sibling, index, hash, environment });
         for (link, elf) in files {
-            match self
-                .files
-                .iter_mut()
-                .find(|it| it.0 == link || it.0 == name && it.1.bytes == elf.bytes)
-            {
-                Some(known) => known.0 = link,
+            let is_same =
+                |it: &(String, Elf)| it.0 == link || it.0 == name && it.1.bytes == elf.bytes;
+            let known = self.files.iter().position(is_same);
+            self.common.extend(known);
+            match known {
+                Some(index) => self.files[index].0 = link,
                 None => self.files.push((link, elf)),
             }
         }
@@ -130,9 +125,6 @@ impl Image {
             Some((name.to_owned(), Elf::parse(std::fs::read(path).ok()?)?))
         });
         self.files.extend(runtime);
-        if self.roots.len() == 1 {
-            self.own_files = self.files.len();
-        }
         self.clashes = clashes::among(self.user_files().map(|(_, elf)| elf));
         Ok(())
     }
@@ -242,15 +234,6 @@ impl Image {
         self.files.iter().any(|(_, elf)| elf.defines_new)
     }
 
-    /// Whether the next instance must find out in which order to run each `stencil_init`.
-    fn must_order_inits(&self) -> bool {
-        let has_init =
-            |root: &Root| self.files[root.index].1.exports.iter().any(|it| it == "stencil_init");
-        self.is_own_init_last.get().is_none()
-            && self.roots[1..].iter().any(has_init)
-            && has_init(&self.roots[0])
-    }
-
     fn write_files(&self, voice: Voice) -> Result<Copies, Box<dyn Error>> {
         let create = |_| linker::new_file();
         let mut files: Vec<File> = self.files.iter().map(create).collect::<Result<_, _>>()?;
@@ -266,14 +249,12 @@ impl Image {
         let needs_shim = are_all_copied && self.imports.iter().any(|it| Shim::is_needed_for(it));
         let mut shim = needs_shim.then(Shim::load).transpose()?;
         let of_shim = shim.as_ref().map(Shim::addresses).unwrap_or_default();
-        // To compare the orders only reads blocks, which is safe even if other code knows of them.
-        let is_tracked = self.can_track_blocks() || self.must_order_inits() && !self.defines_new();
+        let is_tracked = self.can_track_blocks();
         // A call that has registered a destructor is never undone, even if its blocks are not tracked.
         let is_hooked = |name: &str| is_tracked || name == "__cxa_atexit";
         let with_new = !self.imports.iter().any(|name| allocations::may_delete(name));
         // An installed library may bring its own operators too.
         let has_plain_new = !self.links_to_installed() && !self.defines_new();
-        let compares_new = has_plain_new && self.must_order_inits();
         let names = self.files.iter().map(|(name, _)| &**name);
         let paths: BTreeMap<&str, String> = names.zip(files.iter().map(path)).collect();
         for (((file_name, elf), mut file), _) in
@@ -282,11 +263,12 @@ impl Image {
             let (own_path, is_users) = (path(file), !file_name.starts_with(FORTRAN_RUNTIME));
             let path_of = |name: &str| paths.get(name).map(String::as_str);
             let address_of = |name: &str| {
-                redirect::address_of(name)
+                // On trial, a failed assertion is a failure like any other.
+                let is_caught = self.is_on_trial && matches!(name, "abort" | "__assert_fail");
+                redirect::address_of(if is_caught { "exit" } else { name })
                     .or_else(|| openmp::address_of(name, self.numbers_threads()))
                     .or_else(|| reads::address_of(name))
                     .or_else(|| allocations::address_of(name, with_new).filter(|_| is_hooked(name)))
-                    .or_else(|| allocations::address_for_comparison(name).filter(|_| compares_new))
                     .or_else(|| sealed::address_of(name, has_plain_new).filter(|_| is_users))
                     .or_else(|| of_shim.get(name).copied())
                     .or_else(|| voice.address_of(name))
@@ -485,8 +467,8 @@ pub struct Instance {
     copies: Copies,
     /// Where its static variables are.
     segments: Vec<Range<usize>>,
-    /// Those of them that are not only its siblings'.
-    own_segments: Vec<Range<usize>>,
+    /// Those of them that several of its roots have.
+    common_segments: Vec<Range<usize>>,
     /// The static variables that have symbols, with their addresses.
     variables: Vec<(String, Range<usize>)>,
     /// Whether the library starts threads. It is then never unloaded, since they may still run its
@@ -529,43 +511,55 @@ impl Instance {
 
     fn open(image: &Image, copies: Copies, voice: Voice) -> Result<Self, KernelError> {
         let _turn = image.links_to_installed().then(|| Phase::SetUp.enter());
-        let instance = Self::open_in_order(image, copies, voice)?;
-        if image.is_own_init_last.get().is_some() && !image.can_track_blocks() {
-            instance.process.allocations.stop();
-        }
-        instance.process.allocations.end_comparison();
-        Ok(instance)
-    }
-
-    /// Runs each `stencil_init`. The library's own must prevail in what it shares with siblings. That
-    /// takes coming first if a common library sets itself up only once, and otherwise last. So it gets
-    /// the order that leaves its files nearer to how it leaves them by itself.
-    fn open_in_order(image: &Image, copies: Copies, voice: Voice) -> Result<Self, KernelError> {
         let mut instance = Self::link(image, copies, voice)?;
-        let has_init = |&root: &usize| instance.roots[root].own_symbol("stencil_init").is_some();
-        let order = Vec::from_iter((0..image.roots.len()).filter(has_init));
-        let [0, siblings @ ..] = &order[..] else { return instance.initialized(&order) };
-        let own_last = [siblings, &[0]].concat();
-        match image.is_own_init_last.get() {
-            Some(true) => return instance.initialized(&own_last),
-            None if !siblings.is_empty() => {}
-            _ => return instance.initialized(&order),
-        }
-        instance = instance.initialized(&[0])?;
-        let alone = instance.own_contents();
-        instance = instance.initialized(siblings)?;
-        let distance = |it: &Self| it.own_contents().distance(&alone);
-        let least = distance(&instance);
-        let other = || Self::link(image, image.write_files(voice).ok()?, voice).ok();
-        let other = (least > 0).then(other).flatten().and_then(|it| it.initialized(&own_last).ok());
-        let better = other.filter(|it| distance(it) < least);
-        _ = image.is_own_init_last.set(better.is_some());
-        Ok(better.unwrap_or(instance))
+        (0..image.roots.len()).try_for_each(|root| instance.initialize(root)).map(|()| instance)
     }
 
-    fn own_contents(&self) -> Contents {
-        // SAFETY: the variables are mapped, and the instance is not running.
-        unsafe { Contents::of(&self.own_segments, &self.process.allocations) }
+    /// Loads a muted copy, and runs only its constructors.
+    pub fn link_on_trial(image: &Image) -> Result<Self, KernelError> {
+        let _turn = image.links_to_installed().then(|| Phase::SetUp.enter());
+        let files = image.write_files(Voice::Muted).map_err(|error| cannot_load(&*error))?;
+        Self::link(image, files, Voice::Muted)
+    }
+
+    /// Like [`Self::load`]. `None` if a sibling's `stencil_init` may replace what the library's own has
+    /// put in their common files.
+    pub fn on_trial(image: &Image) -> Result<Option<Self>, KernelError> {
+        let _turn = image.links_to_installed().then(|| Phase::SetUp.enter());
+        let (mut instance, siblings) = (Self::link_on_trial(image)?, 1..image.roots.len());
+        let are_rivals = instance.has_init(0) && siblings.clone().any(|it| instance.has_init(it));
+        let has_set = instance.changes_common(0..1)?;
+        let is_hidden = instance.common_memory().1;
+        let is_replaced = instance.changes_common(siblings.clone())?;
+        // What its own sets may equal the default, and then shows only after the others.
+        let sets_back = || -> Result<bool, KernelError> {
+            let mut reversed = Self::link_on_trial(image)?;
+            reversed.changes_common(siblings)?;
+            reversed.changes_common(0..1)
+        };
+        let is_at_risk = are_rivals && (is_hidden || is_replaced && (has_set || sets_back()?));
+        Ok((!is_at_risk).then_some(instance))
+    }
+
+    /// Runs the `stencil_init` of each of these roots, and says whether that changed the common files.
+    fn changes_common(&mut self, mut roots: Range<usize>) -> Result<bool, KernelError> {
+        let before = self.common_memory();
+        roots.try_for_each(|root| self.initialize(root))?;
+        Ok(self.common_memory() != before)
+    }
+
+    /// Hashes of those files' memory, and whether that leads to more, which cannot be read.
+    fn common_memory(&self) -> (Vec<u64>, bool) {
+        let variables = self.with_thread_locals(&self.common_segments);
+        // SAFETY: the variables and their blocks are mapped, and the instance is not running.
+        unsafe {
+            let reached = Reached::from(&variables, &self.process.allocations, None, |_| true);
+            (statics::hashes(&[variables, reached.blocks].concat()), reached.has_foreign)
+        }
+    }
+
+    fn has_init(&self, root: usize) -> bool {
+        self.roots[root].own_symbol("stencil_init").is_some()
     }
 
     /// Loads the files, which runs their constructors.
@@ -602,12 +596,14 @@ impl Instance {
             stencil_paths::attach().map_err(|error| cannot_load(&error))?;
         }
         let loaded = image.user_files().filter_map(|(index, elf)| Some((index, base(index)?, elf)));
-        let (mut segments, mut own_segments, mut variables) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut segments, mut common_segments, mut variables) =
+            (Vec::new(), Vec::new(), Vec::new());
         for (index, base, elf) in loaded {
             let shifted = |range: &Range<usize>| base + range.start..base + range.end;
             segments.extend(elf.writable.iter().map(shifted));
-            own_segments
-                .extend(elf.writable.iter().map(shifted).filter(|_| index < image.own_files));
+            if image.common.contains(&index) {
+                common_segments.extend(elf.writable.iter().map(shifted));
+            }
             variables.extend(elf.variables.iter().map(|(name, at)| (name.clone(), shifted(at))));
         }
         let with_locals = image.user_files().filter(|(_, elf)| elf.thread_local_bytes > 0);
@@ -618,7 +614,7 @@ impl Instance {
             // SAFETY: only addresses are taken, and they are used only while the files are loaded.
             units: unsafe { Units::of(|name| symbol(&roots, name), takes_inquiries) },
             segments,
-            own_segments,
+            common_segments,
             variables,
             is_permanent: image.starts_threads(),
             leaks_unseen: image.has_thread_locals(),
@@ -638,10 +634,6 @@ impl Instance {
         instance.roots.iter().try_for_each(Loaded::check_version)?;
         instance.select_options(0);
         Ok(instance)
-    }
-
-    fn initialized(mut self, roots: &[usize]) -> Result<Self, KernelError> {
-        roots.iter().try_for_each(|&root| self.initialize(root)).map(|()| self)
     }
 
     /// Runs the `stencil_init` of one file with kernels, if it has one.
@@ -760,8 +752,8 @@ impl Instance {
     /// Whether a backup holds all that a call can change. A `FILE`'s position is not in one, for example.
     /// Before any other set-up it can hold no such handle, and undoing frees what a spare would leak.
     pub fn can_undo(&self, is_first_call: bool, task: &Task<'_>) -> bool {
-        let has_init = |it: &Loaded| it.own_symbol("stencil_init").is_some();
-        (self.can_be_restored || is_first_call && !self.roots.iter().any(has_init))
+        let has_init = (0..self.roots.len()).any(|root| self.has_init(root));
+        (self.can_be_restored || is_first_call && !has_init)
             && !self.outreaches_backups
             && !self.memory(task).1.has_foreign
     }
@@ -781,10 +773,13 @@ impl Instance {
     }
 
     /// The key under which the job keeps the files of the last of the set-up calls with these hashes.
-    pub fn set_up_key(&self, last: Function, calls: &[u64]) -> u64 {
-        calls.iter().fold(self.roots[last.root].root.hash, |key, call| {
-            xxh3_64_with_seed(&call.to_le_bytes(), key)
-        })
+    /// Only its own library's calls count, since that may be loaded with other siblings elsewhere.
+    pub fn set_up_key(&self, last: Function, calls: impl Iterator<Item = (Function, u64)>) -> u64 {
+        calls
+            .filter(|it| it.0.root == last.root)
+            .fold(self.roots[last.root].root.hash, |key, (_, call)| {
+                xxh3_64_with_seed(&call.to_le_bytes(), key)
+            })
     }
 
     fn entry(&self, function: Function) -> Entry {
@@ -831,6 +826,11 @@ impl Instance {
         self.units.iter().flat_map(Units::open).collect()
     }
 
+    /// Fortran refuses that, but a muted instance gets another private file each time.
+    pub fn has_one_file_open_twice(&self) -> bool {
+        self.units.as_ref().is_some_and(Units::have_one_file_twice)
+    }
+
     /// Whether it holds too many blocks for a snapshot.
     pub fn is_large(&self) -> bool {
         self.process.allocations.bytes() > SNAPSHOT_BYTES_MAX
@@ -849,6 +849,10 @@ impl Instance {
     }
 
     fn segments_with_thread_locals(&self) -> Vec<Range<usize>> {
+        self.with_thread_locals(&self.segments)
+    }
+
+    fn with_thread_locals(&self, segments: &[Range<usize>]) -> Vec<Range<usize>> {
         unsafe extern "C" {
             fn __tls_get_addr(module_and_offset: &[usize; 2]) -> usize;
         }
@@ -857,7 +861,7 @@ impl Instance {
             let start = unsafe { __tls_get_addr(&[module, 0]) };
             start..start + bytes
         });
-        self.segments.iter().cloned().chain(own).chain(self.plugin_segments()).collect()
+        segments.iter().cloned().chain(own).chain(self.plugin_segments()).collect()
     }
 
     fn plugin_segments(&self) -> Vec<Range<usize>> {

@@ -4,7 +4,6 @@
 #![allow(unsafe_code)]
 
 use std::collections::BTreeSet;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 
 use stencil_model::Task;
@@ -78,41 +77,6 @@ fn is_lent(address: usize, task: &Task<'_>) -> bool {
     arena::existing().is_some_and(in_arena)
         || address.abs_diff((&raw const address).addr()) < STACK_BYTES
         || fields.any(|it| address.wrapping_sub(it.as_ptr().addr()) <= it.len())
-}
-
-/// The values in some variables and in what they lead to, as another instance could have them too.
-pub struct Contents(Vec<u64>);
-
-impl Contents {
-    /// # Safety
-    /// `variables` must be readable.
-    pub unsafe fn of(variables: &[Addresses], allocations: &Allocations) -> Self {
-        // SAFETY: the caller vouches for them.
-        let blocks = unsafe { Reached::from(variables, allocations, None, |_| true) }.blocks;
-        // Blocks are known by their lengths, since neither their addresses nor their order would agree.
-        let blocks = blocks.iter().map(|it| (!it.len(), it));
-        let mut values = Vec::new();
-        for (name, range) in variables.iter().enumerate().chain(blocks) {
-            // SAFETY: it is readable, and any bytes make a word.
-            let (_, words, _) = unsafe { Backup::now(range).align_to::<usize>() };
-            let is_address = |word: usize| may_be_address(word) && is_mapped(&(word..word + 1));
-            for (place, &word) in words.iter().enumerate().filter(|it| !is_address(*it.1)) {
-                let halves = [word as u32, (word >> 32) as u32].into_iter().enumerate();
-                let hash =
-                    |half| BuildHasherDefault::<DefaultHasher>::new().hash_one((name, place, half));
-                values.extend(halves.filter(|it| it.1 != 0).map(hash));
-            }
-        }
-        values.sort_unstable();
-        Self(values)
-    }
-
-    /// How many values only one of the two has.
-    pub fn distance(&self, other: &Self) -> usize {
-        let lacked =
-            |a: &Self, b: &Self| a.0.iter().filter(|it| b.0.binary_search(it).is_err()).count();
-        lacked(self, other) + lacked(other, self)
-    }
 }
 
 /// A copy of an instance's memory, of any size, from just before a set-up call.

@@ -201,7 +201,7 @@ pub fn allocate_aligned(
     error.get()
 }
 
-pub extern "C-unwind" fn new(bytes: usize) -> *mut c_void {
+extern "C-unwind" fn new(bytes: usize) -> *mut c_void {
     or_plain_new(malloc(bytes.max(1)), bytes)
 }
 

@@ -58,6 +58,19 @@ impl SetupCall {
         Some(Sibling { label: label.into(), code: CodeHash(code) })
     }
 
+    /// Its task, in the partition of `other`.
+    fn task_like<'a>(&'a self, other: &Task<'a>) -> Task<'a> {
+        Task {
+            iteration: self.iteration,
+            params: &self.params,
+            reads: &[],
+            writes: &mut [],
+            halos: &[],
+            reductions: &mut [],
+            ..*other
+        }
+    }
+
     fn function(&self) -> &str {
         self.name.split_once('/').map_or(&self.name, |it| it.1)
     }
@@ -139,6 +152,19 @@ impl Setups {
         missed.try_for_each(|_| self.make_next(instance, progress, task))
     }
 
+    /// Makes the calls in a muted `instance`. One that has yet to be launched is not made as a set-up,
+    /// which may create what is missing, so it leaves no file.
+    pub fn rehearse(mut self, instance: &mut Instance, task: &Task<'_>) -> Result<(), KernelError> {
+        let _turn = instance.enter(Phase::SetUp);
+        let launched =
+            std::mem::take(&mut self.ends_with_kernel).then(|| self.calls.pop()).flatten();
+        self.catch_up(instance, &mut Progress::default(), task)?;
+        launched.iter().try_for_each(|Call { made, function, environment }| {
+            let task = &mut made.task_like(task);
+            instance.set_up(*function, &made.signature, *environment, task).map(drop)
+        })
+    }
+
     /// Runs another partition's `task` of the newest call, which `instance` has made.
     pub fn repeat(
         &self,
@@ -197,19 +223,11 @@ impl Setups {
     ) -> Result<(), KernelError> {
         let index = progress.hashes.len();
         let Call { made, function, environment } = &self.calls[index];
-        let (name, SetupCall { signature, params, iteration, .. }) = (made.function(), made);
-        let mut task = Task {
-            iteration: *iteration,
-            params,
-            reads: &[],
-            writes: &mut [],
-            halos: &[],
-            reductions: &mut [],
-            ..*task
-        };
+        let (name, signature, mut task) = (made.function(), &made.signature, made.task_like(task));
         let is_launched = self.ends_with_kernel && index + 1 == self.calls.len();
         let occasion = if is_launched { Occasion::Launch } else { Occasion::Copy };
-        let key = instance.set_up_key(*function, &self.hashes[..=index]);
+        let so_far = self.calls[..=index].iter().map(|it| it.function);
+        let key = instance.set_up_key(*function, so_far.zip(self.hashes.iter().copied()));
         let (anywhere, here) = ((key, None), (key, Some(task.partition)));
         let has_logged = !is_launched
             && !task.is_muted
