@@ -9,11 +9,12 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{c_char, c_int, c_void};
 use std::ops::Range;
+use std::ptr::NonNull;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-use super::sealed::{self, LARGE_BYTES, or_plain_new, whole_pages};
+use super::sealed::{self, LARGE_BYTES, whole_pages};
 
 /// These functions of the C library keep a block that they are given, or free it.
 const TAKERS: [&str; 9] = [
@@ -155,18 +156,26 @@ pub fn may_delete(name: &str) -> bool {
 /// The address of the replacement for the function called `name`, if it has one.
 pub fn address_of(name: &str, with_new: bool) -> Option<usize> {
     let function = match name {
-        "malloc" => malloc as *const (),
-        "calloc" => calloc as _,
-        "realloc" => realloc as _,
-        "reallocarray" => reallocarray as _,
-        "aligned_alloc" => aligned_alloc as _,
-        "posix_memalign" => posix_memalign as _,
+        "reallocarray" => reallocarray as *const (),
         "getline" => getline as _,
         "getdelim" | "__getdelim" => getdelim as _,
         "__cxa_atexit" => at_exit as _,
-        "_Znwm" | "_Znam" if with_new => new as _,
         // Some code gives `delete` what came from `malloc`.
         "free" | "_ZdlPv" | "_ZdaPv" | "_ZdlPvm" | "_ZdaPvm" => free as _,
+        _ => return allocator::<true>(name, with_new),
+    };
+    Some(function as usize)
+}
+
+/// The same for the functions that can [seal](sealed) a block, whether or not that `IS_NOTED`.
+pub fn allocator<const IS_NOTED: bool>(name: &str, with_new: bool) -> Option<usize> {
+    let function = match name {
+        "malloc" => malloc::<IS_NOTED> as *const (),
+        "calloc" => calloc::<IS_NOTED> as _,
+        "realloc" => realloc::<IS_NOTED> as _,
+        "aligned_alloc" => aligned_alloc::<IS_NOTED> as _,
+        "posix_memalign" => posix_memalign::<IS_NOTED> as _,
+        "_Znwm" | "_Znam" if with_new => new::<IS_NOTED> as _,
         _ => return None,
     };
     Some(function as usize)
@@ -202,46 +211,71 @@ fn forget(address: *mut c_void) {
     }
 }
 
-unsafe extern "C" fn malloc(bytes: usize) -> *mut c_void {
+/// Has `plain`, a function of the C library, allocate a block of `bytes`.
+fn allocate(bytes: usize, is_noted: bool, plain: impl Fn(usize) -> *mut c_void) -> *mut c_void {
+    let block = sealed::allocate(bytes, is_noted, plain);
+    if is_noted { note(block, bytes) } else { block }
+}
+
+extern "C" fn malloc<const IS_NOTED: bool>(bytes: usize) -> *mut c_void {
     // A noted block is cleared, since old pointers in it would be taken for the library's.
-    // SAFETY: both take any size.
-    unsafe { if OWNER.get().1 { calloc(1, bytes) } else { note(libc::malloc(bytes), bytes) } }
-}
-
-unsafe extern "C-unwind" fn new(bytes: usize) -> *mut c_void {
-    // SAFETY: it takes any size.
-    or_plain_new(unsafe { malloc(bytes.max(1)) }, bytes)
-}
-
-unsafe extern "C" fn calloc(count: usize, size: usize) -> *mut c_void {
-    let bytes = count.saturating_mul(size);
-    // SAFETY: it takes any size, and refuses one that has overflowed.
-    note(sealed::allocate(bytes, true, |bytes| unsafe { libc::calloc(1, bytes) }), bytes)
-}
-
-unsafe extern "C" fn aligned_alloc(alignment: usize, bytes: usize) -> *mut c_void {
-    // SAFETY: it takes any sizes.
-    let plain = |bytes| unsafe { libc::aligned_alloc(alignment, bytes) };
-    note(sealed::allocate(bytes, true, plain), bytes)
-}
-
-extern "C" fn posix_memalign(out: &mut *mut c_void, alignment: usize, bytes: usize) -> c_int {
-    let error = sealed::allocate_aligned(out, alignment, bytes, true);
-    if error == 0 {
-        note(*out, bytes);
+    if IS_NOTED && OWNER.get().1 {
+        return calloc::<true>(1, bytes);
     }
-    error
+    // SAFETY: it takes any size.
+    allocate(bytes, IS_NOTED, |bytes| unsafe { libc::malloc(bytes) })
 }
 
-unsafe extern "C" fn realloc(address: *mut c_void, bytes: usize) -> *mut c_void {
-    forget(address);
-    // SAFETY: the arguments are passed on.
-    note(sealed::allocate(bytes, true, |bytes| unsafe { libc::realloc(address, bytes) }), bytes)
+/// C++'s own operator is called only if there was no room, so that it throws.
+extern "C-unwind" fn new<const IS_NOTED: bool>(bytes: usize) -> *mut c_void {
+    let address = malloc::<IS_NOTED>(bytes.max(1));
+    if !address.is_null() {
+        return address;
+    }
+    // SAFETY: the operator has this type, and takes any size. The caller's library links to it.
+    unsafe {
+        let library = libloading::Library::new("libstdc++.so.6").ok();
+        let find = |it: libloading::Library| {
+            Some(*it.get::<unsafe extern "C-unwind" fn(usize) -> *mut c_void>("_Znwm").ok()?)
+        };
+        library.and_then(find).map_or_else(|| libc::abort(), |real| real(bytes))
+    }
+}
+
+extern "C" fn calloc<const IS_NOTED: bool>(count: usize, size: usize) -> *mut c_void {
+    // SAFETY: it takes any size, and refuses one that has overflowed.
+    allocate(count.saturating_mul(size), IS_NOTED, |bytes| unsafe { libc::calloc(1, bytes) })
+}
+
+extern "C" fn aligned_alloc<const IS_NOTED: bool>(alignment: usize, bytes: usize) -> *mut c_void {
+    // SAFETY: it takes any sizes.
+    allocate(bytes, IS_NOTED, |bytes| unsafe { libc::aligned_alloc(alignment, bytes) })
+}
+
+extern "C" fn posix_memalign<const IS_NOTED: bool>(
+    out: &mut *mut c_void,
+    alignment: usize,
+    bytes: usize,
+) -> c_int {
+    if !alignment.is_power_of_two() || alignment < size_of::<usize>() {
+        return libc::EINVAL;
+    }
+    // SAFETY: it takes any size.
+    let block = allocate(bytes, IS_NOTED, |bytes| unsafe { libc::memalign(alignment, bytes) });
+    NonNull::new(block).map(|it| *out = it.as_ptr()).map_or(libc::ENOMEM, |()| 0)
+}
+
+unsafe extern "C" fn realloc<const IS_NOTED: bool>(old: *mut c_void, bytes: usize) -> *mut c_void {
+    if IS_NOTED {
+        forget(old);
+    }
+    // SAFETY: the block is passed on, and again only if that has failed.
+    allocate(bytes, IS_NOTED, |bytes| unsafe { libc::realloc(old, bytes) })
 }
 
 unsafe extern "C" fn reallocarray(address: *mut c_void, count: usize, size: usize) -> *mut c_void {
     // SAFETY: the arguments are passed on. A size that has overflowed is refused.
-    unsafe { realloc(address, count.saturating_mul(size)) }
+    unsafe { realloc::<true>(address, count.saturating_mul(size)) }
 }
 
 unsafe extern "C" fn free(address: *mut c_void) {

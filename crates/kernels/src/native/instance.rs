@@ -12,12 +12,12 @@ use std::io::Write;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use libloading::os::unix::{Library, RTLD_LAZY, RTLD_LOCAL, RTLD_NOW};
+use libloading::os::unix::{Library, RTLD_LOCAL, RTLD_NOW};
 use stencil_forensics::backtrace;
 use stencil_model::{KernelError, Task};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::allocations::{self, Allocations};
+use super::allocations::{self, Allocations, allocator};
 use super::bundle::{self, Bundle, FORTRAN_RUNTIME};
 use super::calls::{self, Entry, INTERFACE_VERSION};
 use super::context::Environment;
@@ -139,11 +139,6 @@ impl Image {
         self.imports.iter().any(is_hidden) || !self.compared.is_empty() || self.has_thread_locals()
     }
 
-    /// Whether a call can change what neither an instance's memory nor its units show.
-    fn reaches_unseen_state(&self) -> bool {
-        self.links_to_installed() || self.moves_unseen_positions()
-    }
-
     /// Whether a call can advance a descriptor, or a generator that cannot be put back.
     fn moves_unseen_positions(&self) -> bool {
         let moves = |name: &str| {
@@ -260,7 +255,7 @@ impl Image {
         for (((file_name, elf), mut file), _) in
             self.files.iter().zip(&files).zip(is_copied).filter(|it| it.1)
         {
-            let (own_path, is_users) = (path(file), !file_name.starts_with(FORTRAN_RUNTIME));
+            let may_seal = *sealed::IS_POSSIBLE && !file_name.starts_with(FORTRAN_RUNTIME);
             let path_of = |name: &str| paths.get(name).map(String::as_str);
             let address_of = |name: &str| {
                 // On trial, a failed assertion is a failure like any other.
@@ -269,7 +264,8 @@ impl Image {
                     .or_else(|| openmp::address_of(name, self.numbers_threads()))
                     .or_else(|| reads::address_of(name))
                     .or_else(|| allocations::address_of(name, with_new).filter(|_| is_hooked(name)))
-                    .or_else(|| sealed::address_of(name, has_plain_new).filter(|_| is_users))
+                    .or_else(|| allocator::<false>(name, has_plain_new).filter(|_| may_seal))
+                    .or_else(|| sealed::address_of(name))
                     .or_else(|| of_shim.get(name).copied())
                     .or_else(|| voice.address_of(name))
             };
@@ -277,7 +273,7 @@ impl Image {
             let is_own = |name: &str| {
                 std::ptr::eq(elf, &self.files[0].1) && !allocations::is_of_allocator(name)
             };
-            let relinked = elf.relinked(&own_path, path_of, address_of, is_own, alias_of);
+            let relinked = elf.relinked(&path(file), path_of, address_of, is_own, alias_of);
             file.write_all(&relinked.ok_or("it has over 4 GiB of static variables")?)?;
         }
         if let Some(shim) = &mut shim {
@@ -478,9 +474,10 @@ pub struct Instance {
     /// library has thread-local variables, or the dynamic linker would not unload the previous
     /// copy.
     leaks_unseen: bool,
-    /// Whether the pages of its blocks go back to the system when it is unloaded.
+    /// Whether its blocks are freed when it is unloaded.
     discards_blocks: bool,
     links_to_installed: bool,
+    /// Whether a call can change what neither its memory nor its units show.
     reaches_unseen_state: bool,
     can_be_restored: bool,
     outreaches_backups: bool,
@@ -596,14 +593,12 @@ impl Instance {
             stencil_paths::attach().map_err(|error| cannot_load(&error))?;
         }
         let loaded = image.user_files().filter_map(|(index, elf)| Some((index, base(index)?, elf)));
-        let (mut segments, mut common_segments, mut variables) =
-            (Vec::new(), Vec::new(), Vec::new());
+        let (mut segments, mut common, mut variables) = (Vec::new(), Vec::new(), Vec::new());
         for (index, base, elf) in loaded {
             let shifted = |range: &Range<usize>| base + range.start..base + range.end;
             segments.extend(elf.writable.iter().map(shifted));
-            if image.common.contains(&index) {
-                common_segments.extend(elf.writable.iter().map(shifted));
-            }
+            common
+                .extend(elf.writable.iter().map(shifted).filter(|_| image.common.contains(&index)));
             variables.extend(elf.variables.iter().map(|(name, at)| (name.clone(), shifted(at))));
         }
         let with_locals = image.user_files().filter(|(_, elf)| elf.thread_local_bytes > 0);
@@ -614,13 +609,13 @@ impl Instance {
             // SAFETY: only addresses are taken, and they are used only while the files are loaded.
             units: unsafe { Units::of(|name| symbol(&roots, name), takes_inquiries) },
             segments,
-            common_segments,
+            common_segments: common,
             variables,
             is_permanent: image.starts_threads(),
             leaks_unseen: image.has_thread_locals(),
             discards_blocks: image.keeps_its_blocks(),
             links_to_installed: image.links_to_installed(),
-            reaches_unseen_state: image.reaches_unseen_state(),
+            reaches_unseen_state: image.links_to_installed() || image.moves_unseen_positions(),
             can_be_restored: image.can_be_restored(),
             outreaches_backups: image.outreaches_backups(),
             reads_units: image.user_imports().any(|name| name == "_gfortran_st_read"),
@@ -775,11 +770,8 @@ impl Instance {
     /// The key under which the job keeps the files of the last of the set-up calls with these hashes.
     /// Only its own library's calls count, since that may be loaded with other siblings elsewhere.
     pub fn set_up_key(&self, last: Function, calls: impl Iterator<Item = (Function, u64)>) -> u64 {
-        calls
-            .filter(|it| it.0.root == last.root)
-            .fold(self.roots[last.root].root.hash, |key, (_, call)| {
-                xxh3_64_with_seed(&call.to_le_bytes(), key)
-            })
+        let add = |key, (_, call): (_, u64)| xxh3_64_with_seed(&call.to_le_bytes(), key);
+        calls.filter(|it| it.0.root == last.root).fold(self.roots[last.root].root.hash, add)
     }
 
     fn entry(&self, function: Function) -> Entry {
@@ -797,7 +789,7 @@ impl Instance {
 
     /// Its variables, with this thread's, and what they lead to.
     fn memory(&self, task: &Task<'_>) -> (Vec<Range<usize>>, Reached) {
-        let variables = self.segments_with_thread_locals();
+        let variables = self.with_thread_locals(&self.segments);
         // SAFETY: the variables are mapped for as long as the instance is loaded.
         let reached =
             unsafe { Reached::from(&variables, &self.process.allocations, Some(task), |_| true) };
@@ -844,12 +836,8 @@ impl Instance {
         }
         // SAFETY: the variables are mapped for as long as the instance is loaded and the thread lives.
         unsafe {
-            Snapshot::new(&self.segments_with_thread_locals(), &self.process.allocations, task)
+            Snapshot::new(&self.with_thread_locals(&self.segments), &self.process.allocations, task)
         }
-    }
-
-    fn segments_with_thread_locals(&self) -> Vec<Range<usize>> {
-        self.with_thread_locals(&self.segments)
     }
 
     fn with_thread_locals(&self, segments: &[Range<usize>]) -> Vec<Range<usize>> {
@@ -871,7 +859,7 @@ impl Instance {
     /// Whether a variable seems to point to something that it has allocated.
     pub fn has_allocated(&self) -> bool {
         // SAFETY: the variables are mapped for as long as the instance is loaded.
-        unsafe { statics::any_word(&self.segments_with_thread_locals(), is_on_heap) }
+        unsafe { statics::any_word(&self.with_thread_locals(&self.segments), is_on_heap) }
     }
 
     /// Whether reloading it may leak memory.
@@ -959,14 +947,9 @@ fn cannot_load(error: &dyn Error) -> KernelError {
 
 /// The number by which the dynamic linker knows the thread-local variables of a loaded file.
 fn module_id(file: &File) -> Option<usize> {
-    let mut id = 0_usize;
-    // SAFETY: this loads nothing, and the answer to that request is a `size_t`.
-    unsafe {
-        let handle =
-            Library::open(Some(path(file)), RTLD_LAZY | libc::RTLD_NOLOAD).ok()?.into_raw();
-        let _closes = Library::from_raw(handle);
-        libc::dlinfo(handle, libc::RTLD_DI_TLS_MODID, (&raw mut id).cast());
-    }
+    let (handle, mut id) = (linker::handle(Some(&path(file)))?, 0_usize);
+    // SAFETY: the file is loaded, and the answer to that request is a `size_t`.
+    unsafe { libc::dlinfo(handle as _, libc::RTLD_DI_TLS_MODID, (&raw mut id).cast()) };
     (id > 0).then_some(id)
 }
 

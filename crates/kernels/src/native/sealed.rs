@@ -31,7 +31,7 @@ type Seal = [u8; 16];
 static COUNT: AtomicUsize = AtomicUsize::new(0);
 
 /// Whether the process uses the C library's own allocator, whose ways this relies on.
-static IS_POSSIBLE: LazyLock<bool> = LazyLock::new(|| {
+pub static IS_POSSIBLE: LazyLock<bool> = LazyLock::new(|| {
     // SAFETY: both names are C strings, and only addresses are taken.
     let find = |name: &std::ffi::CStr| unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) };
     find(c"malloc") == find(c"__libc_malloc")
@@ -110,19 +110,12 @@ impl Tables {
     }
 }
 
-/// The address of the replacement for the function `name`, in a file whose calls of it are not noted.
-pub fn address_of(name: &str, with_new: bool) -> Option<usize> {
+/// The address of the replacement for the function `name`, if that gives a stream its buffer.
+pub fn address_of(name: &str) -> Option<usize> {
     let function = match name {
-        _ if !*IS_POSSIBLE => return None,
-        "malloc" => malloc as *const (),
-        "calloc" => calloc as _,
-        "realloc" => realloc as _,
-        "aligned_alloc" => aligned_alloc as _,
-        "posix_memalign" => posix_memalign as _,
-        "setvbuf" => setvbuf as _,
+        "setvbuf" => setvbuf as *const (),
         "setbuffer" => setbuffer as _,
         "setbuf" => setbuf as _,
-        "_Znwm" | "_Znam" if with_new => new as _,
         _ => return None,
     };
     Some(function as usize)
@@ -157,73 +150,10 @@ pub fn allocate(bytes: usize, is_noted: bool, plain: impl Fn(usize) -> *mut c_vo
     }
 }
 
-extern "C" fn malloc(bytes: usize) -> *mut c_void {
-    // SAFETY: it takes any size.
-    allocate(bytes, false, |bytes| unsafe { libc::malloc(bytes) })
-}
-
-extern "C" fn calloc(count: usize, size: usize) -> *mut c_void {
-    // SAFETY: it takes any size, and refuses one that has overflowed.
-    allocate(count.saturating_mul(size), false, |bytes| unsafe { libc::calloc(1, bytes) })
-}
-
-unsafe extern "C" fn realloc(address: *mut c_void, bytes: usize) -> *mut c_void {
-    // SAFETY: the block is passed on, and again only if that has failed.
-    allocate(bytes, false, |bytes| unsafe { libc::realloc(address, bytes) })
-}
-
-extern "C" fn aligned_alloc(alignment: usize, bytes: usize) -> *mut c_void {
-    // SAFETY: it takes any sizes.
-    allocate(bytes, false, |bytes| unsafe { libc::aligned_alloc(alignment, bytes) })
-}
-
-extern "C" fn posix_memalign(out: &mut *mut c_void, alignment: usize, bytes: usize) -> c_int {
-    allocate_aligned(out, alignment, bytes, false)
-}
-
-/// Like [`allocate`], for `posix_memalign`.
-pub fn allocate_aligned(
-    out: &mut *mut c_void,
-    alignment: usize,
-    bytes: usize,
-    is_noted: bool,
-) -> c_int {
-    let error = Cell::new(0);
-    let block = allocate(bytes, is_noted, |bytes| {
-        let mut block = std::ptr::null_mut();
-        // SAFETY: it takes any sizes.
-        error.set(unsafe { libc::posix_memalign(&raw mut block, alignment, bytes) });
-        block
-    });
-    if error.get() == 0 {
-        *out = block;
-    }
-    error.get()
-}
-
-extern "C-unwind" fn new(bytes: usize) -> *mut c_void {
-    or_plain_new(malloc(bytes.max(1)), bytes)
-}
-
 /// The addresses of the pages that lie within a block.
 pub fn whole_pages(address: usize, bytes: usize) -> Range<usize> {
     let page = rustix::param::page_size();
     address.next_multiple_of(page)..(address + bytes) / page * page
-}
-
-/// C++'s own operator is called only if there was no room at `address`, so that it throws.
-pub fn or_plain_new(address: *mut c_void, bytes: usize) -> *mut c_void {
-    if !address.is_null() {
-        return address;
-    }
-    // SAFETY: the operator has this type, and takes any size. The caller's library links to it.
-    unsafe {
-        let library = libloading::Library::new("libstdc++.so.6").ok();
-        let find = |it: libloading::Library| {
-            Some(*it.get::<unsafe extern "C-unwind" fn(usize) -> *mut c_void>("_Znwm").ok()?)
-        };
-        library.and_then(find).map_or_else(|| libc::abort(), |real| real(bytes))
-    }
 }
 
 /// A stream keeps its buffer, whichever partition's call has given it that. So that is no table.
@@ -262,7 +192,10 @@ mod tests {
         const BYTES: usize = 1 << 20;
         let filled = || {
             // SAFETY: the block has that size, and is not used once it has been freed.
-            let block = unsafe { std::slice::from_raw_parts_mut(malloc(BYTES).cast(), BYTES) };
+            let block = unsafe {
+                let block = allocate(BYTES, false, |bytes| libc::malloc(bytes));
+                std::slice::from_raw_parts_mut(block.cast(), BYTES)
+            };
             block.fill(1_u8);
             block
         };

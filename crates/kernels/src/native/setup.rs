@@ -8,10 +8,11 @@
 //! that sets something is made once in each instance. Any other runs in every partition.
 
 use std::collections::BTreeSet;
+use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stencil_model::{CodeHash, Iteration, KernelError, PartitionId, Scalar, Task};
+use stencil_model::{CodeHash, Iteration, KernelError, Launch, PartitionId, Scalar, Schema, Task};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::context::{DriverContext, Environment};
@@ -58,16 +59,23 @@ impl SetupCall {
         Some(Sibling { label: label.into(), code: CodeHash(code) })
     }
 
-    /// Its task, in the partition of `other`.
-    fn task_like<'a>(&'a self, other: &Task<'a>) -> Task<'a> {
+    fn task<'a>(&'a self, partition: PartitionId, schema: &'a Schema) -> Task<'a> {
+        static WITH_NO_FIELDS: LazyLock<Launch> = LazyLock::new(Launch::default);
         Task {
+            partition,
+            part: None,
+            is_in_place: false,
+            is_muted: false,
             iteration: self.iteration,
+            lineage: None,
             params: &self.params,
             reads: &[],
             writes: &mut [],
             halos: &[],
             reductions: &mut [],
-            ..*other
+            links: &[],
+            launch: &WITH_NO_FIELDS,
+            schema,
         }
     }
 
@@ -152,17 +160,18 @@ impl Setups {
         missed.try_for_each(|_| self.make_next(instance, progress, task))
     }
 
-    /// Makes the calls in a muted `instance`. One that has yet to be launched is not made as a set-up,
-    /// which may create what is missing, so it leaves no file.
-    pub fn rehearse(mut self, instance: &mut Instance, task: &Task<'_>) -> Result<(), KernelError> {
-        let _turn = instance.enter(Phase::SetUp);
-        let launched =
-            std::mem::take(&mut self.ends_with_kernel).then(|| self.calls.pop()).flatten();
-        self.catch_up(instance, &mut Progress::default(), task)?;
-        launched.iter().try_for_each(|Call { made, function, environment }| {
-            let task = &mut made.task_like(task);
-            instance.set_up(*function, &made.signature, *environment, task).map(drop)
-        })
+    /// Makes the calls in a muted `instance`, and on every machine in the same partition. One that has
+    /// yet to be launched is not made as a set-up, which may create what is missing.
+    pub fn rehearse(&self, instance: &mut Instance, schema: &Schema) -> Result<(), KernelError> {
+        let (_turn, mut progress) = (instance.enter(Phase::SetUp), Progress::default());
+        for (number, Call { made, function, environment }) in (1..).zip(&self.calls) {
+            let task = &mut made.task(PartitionId(0), schema);
+            match self.ends_with_kernel && number == self.calls.len() {
+                true => _ = instance.set_up(*function, &made.signature, *environment, task)?,
+                false => self.make_next(instance, &mut progress, task)?,
+            }
+        }
+        if instance.has_one_file_open_twice() { Err("a file is open twice".into()) } else { Ok(()) }
     }
 
     /// Runs another partition's `task` of the newest call, which `instance` has made.
@@ -223,7 +232,8 @@ impl Setups {
     ) -> Result<(), KernelError> {
         let index = progress.hashes.len();
         let Call { made, function, environment } = &self.calls[index];
-        let (name, signature, mut task) = (made.function(), &made.signature, made.task_like(task));
+        let (name, signature) = (made.function(), &made.signature);
+        let mut task = Task { is_muted: task.is_muted, ..made.task(task.partition, task.schema) };
         let is_launched = self.ends_with_kernel && index + 1 == self.calls.len();
         let occasion = if is_launched { Occasion::Launch } else { Occasion::Copy };
         let so_far = self.calls[..=index].iter().map(|it| it.function);

@@ -42,7 +42,7 @@ pub enum Phase {
 
 /// How many threads have entered each phase. Set-ups that wait count too.
 static ENTERED: Mutex<[usize; 2]> = Mutex::new([0; 2]);
-static HAS_EMPTIED: Condvar = Condvar::new();
+static ONE_HAS_LEFT: Condvar = Condvar::new();
 
 /// Keeps other threads from the opposite phase, until it is dropped.
 pub struct Entered(Phase);
@@ -51,11 +51,11 @@ impl Phase {
     pub fn enter(self) -> Entered {
         let mut entered = ENTERED.lock();
         if let Self::Task = self {
-            HAS_EMPTIED.wait_while(&mut entered, |it| it[Self::SetUp as usize] > 0);
+            ONE_HAS_LEFT.wait_while(&mut entered, |it| it[Self::SetUp as usize] > 0);
         }
         entered[self as usize] += 1;
         if let Self::SetUp = self {
-            HAS_EMPTIED.wait_while(&mut entered, |it| it[Self::Task as usize] > 0);
+            ONE_HAS_LEFT.wait_while(&mut entered, |it| it[Self::Task as usize] > 0);
         }
         Entered(self)
     }
@@ -63,11 +63,8 @@ impl Phase {
 
 impl Drop for Entered {
     fn drop(&mut self) {
-        let mut entered = ENTERED.lock();
-        entered[self.0 as usize] -= 1;
-        if entered[self.0 as usize] == 0 {
-            HAS_EMPTIED.notify_all();
-        }
+        ENTERED.lock()[self.0 as usize] -= 1;
+        ONE_HAS_LEFT.notify_all();
     }
 }
 
