@@ -15,3 +15,5 @@ Only a call that sets something, and cannot tell partitions apart, is made once 
 **Cost.** A core holds a second copy of the library's tables during a set-up call. A call that reads its partition's number, if only to print in the first, runs for each partition. In a library that links to NetCDF, each of those runs loads a spare copy, unless it is the library's first set-up. Their tables [leaked at first](set-up-that-leaks.md).
 
 **Test.** `python/tests/test_launches_with_numbers.py`, and `test_a_call_that_sets_nothing_runs_in_every_partition` in `python/tests/test_sound_libraries.py`.
+
+**Now open again.** This fix is [held back](fixes-held-back.md#sharing-a-common-library-and-a-call-in-every-partition), and its tests are expected failures.

@@ -9,3 +9,5 @@
 **Fix.** A file is common only if its name is the same too, as it is for the dynamic linker.
 
 **Test.** `test_a_copy_of_it_is_another` in `python/tests/test_libraries_with_a_common_one.py`.
+
+**Since then,** the change that caused this has been [held back](fixes-held-back.md#sharing-a-common-library-and-a-call-in-every-partition), which ends the bug.

@@ -6,7 +6,9 @@ Report: engine 4.
 
 **Cause.** The copy for audits is loaded afresh for each kernel's first two tasks, and unloading frees nothing that it allocated.
 
-**Fix.** That copy's large blocks are tracked (`kernels/src/native/allocations.rs`), and are cleared and freed when it is unloaded.
+**Fix.** That copy's large blocks are tracked (`kernels/src/native/allocations.rs`), and their pages go back to the system when it is unloaded.
+
+**Cost.** Their addresses stay taken, and so do a page or two of each.
 
 **Test.** `test_audits_of_many_kernels_with_a_table_still_find_what_one_leaves`, in `python/tests/test_native_state.py`.
 

@@ -11,3 +11,5 @@
 In the same way, one's set-up call that chose a rounding mode, or flushed small numbers to zero, changed the other's results. Each now has its own modes.
 
 **Test.** `test_each_reads_files_in_its_own_byte_order` and the next, in `python/tests/test_libraries_with_a_common_one.py`.
+
+**Since then,** the change that caused this has been [held back](fixes-held-back.md#sharing-a-common-library-and-a-call-in-every-partition), which ends the bug.

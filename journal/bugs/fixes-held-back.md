@@ -10,3 +10,12 @@ At 82057b98 these commits were in the history, but their changes were not in the
 | 9bb464d6 | Launches with numbers alone; set-up calls that draw; libraries unlike programs | Its modules form two import cycles. It also needs `Setup.of_sibling` declared, and its alias `Key` renamed |
 | d8609b84 | Cores share statics; narrowed vector | Not linted, and the other native tests were not run |
 | d67e9fb9 | Record of an interrupted job | Only its own tests were run. Ctrl-C may fail a job, where the promise is that it cancels |
+
+## Sharing a common library, and a call in every partition
+
+Commit 4c9c93ad has both fixes. They were taken out again, since each made some programs worse than at 82057b98, and together they took about 800 lines. Their tests are strict expected failures.
+
+| Fix | What it made worse | Why it waits |
+|---|---|---|
+| [Libraries that link to a common one are loaded together](common-library-is-split.md) | Libraries that each set it up got [each other's values](swapped-init-in-an-unseen-block.md), or [failed](common-library-is-set-up-twice.md) | [A trial](../common-libraries.md) mends most of that, but not a C++ exception. And a library whose set-up calls relied on having its own copy gets other answers |
+| [A launch with numbers alone runs in every partition that it tells apart](call-skipped-in-some-partitions.md), and [one may only draw](set-up-call-that-only-draws.md) | Each partition's call [leaked its tables](set-up-that-leaks.md) | Commit 31af2b1e frees small blocks that no shared code can know of. In a library that links to NetCDF it cannot: a small block shows no sure sign of having been freed and given out again |

@@ -12,3 +12,5 @@
 A refusal would meet sound calls that only write a header. Making the call again for that partition would repeat such a header, and a worker that the partition has moved to would not know that it must.
 
 **Test.** `test_one_partition_may_keep_a_log_open` in `python/tests/test_lines_of_set_up_calls.py`. Its last case is an expected failure.
+
+**Since then,** undoing has been [held back](fixes-held-back.md#sharing-a-common-library-and-a-call-in-every-partition). A copy has the variables of the first call that set any, as at 82057b98, so what remains is unchanged.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** The case `draws` in `python/tests/test_launches_with_numbers.py`.
+
+**Now open again.** This fix is [held back](fixes-held-back.md#sharing-a-common-library-and-a-call-in-every-partition), and its tests are expected failures.

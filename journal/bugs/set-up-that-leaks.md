@@ -18,9 +18,9 @@ Freeing what the variables lead to would free a block twice if a library had don
 
 **Cost.** A repeated call's large blocks take a few system calls each. A core holds up to three more copies of the tables. A library whose blocks are not tracked reaches `malloc` through one more function.
 
-**Small tables.** A spare copy at first gave back only the whole pages of each block, so a model of many small arrays leaked them all. If no shared code can know of its blocks, they are now cleared and freed with it. Blocks that `realloc` has grown are sealed like others.
-
-**What remains.** Where shared code may know of them, blocks of under 64 KiB still leak. A small block shows no sure sign of having been freed and given out again, and a mapping for each would exhaust the process's allowance. To free them regardless would turn a leak into a crash.
-So do blocks that a plugin or an installed library allocates, all in a library that starts threads, and what `new` gives to one that links to an installed library and uses such classes as `std::string`.
+**What remains.** Blocks of under 64 KiB still leak, and so do those that `realloc` has grown, or that a plugin or an installed library allocates.
+So does all in a library that starts threads, and what `new` gives to one that links to an installed library and uses such classes as `std::string`.
 
 **Test.** `python/tests/test_tables_of_set_up_calls.py`, and `a_block_that_was_freed_unseen_is_left_to_its_next_owner` in `crates/kernels/src/native/sealed.rs`.
+
+**Since then,** the change that caused this has been [held back](fixes-held-back.md#sharing-a-common-library-and-a-call-in-every-partition), which ends the bug.

@@ -9,3 +9,5 @@
 **Fix.** A block that is given to `setvbuf`, `setbuffer` or `setbuf` is never discarded.
 
 **Test.** `test_nor_the_buffer_of_a_stream` in `python/tests/test_tables_of_set_up_calls.py`.
+
+**Since then,** the change that caused this has been [held back](fixes-held-back.md#sharing-a-common-library-and-a-call-in-every-partition), which ends the bug.

@@ -8,6 +8,6 @@ An independent tester (a model) showed the swap with static variables too, if th
 
 **Cause.** The order of those routines was chosen by comparing variables and noted blocks. Other blocks were not compared, and with numbers no order leaves all that a library's own routine had set.
 
-**Fix.** No order is chosen. Such libraries [each have their own copy](../common-libraries.md) of the common one.
+**Fix.** Loading libraries together is [held back](fixes-held-back.md#sharing-a-common-library-and-a-call-in-every-partition), so each has its own copy of the common one, as at 82057b98. [A trial](../common-libraries.md) mended it too.
 
 **Test.** `test_so_it_does_in_a_block_that_the_system_allocates` and the next two, in `python/tests/test_libraries_with_a_common_one.py`.

@@ -4,7 +4,7 @@
 
 **How it showed.** A set-up call gave an installed library a new table, and then filled it. A sound kernel that read it was refused for depending on earlier tasks.
 
-**Cause.** All copies of the kernels share an installed library, and each new copy, such as an audit's, makes the set-up calls again. A task on another core read the table before it was filled. With no audit of that task, the answer was silently wrong. The freeing of old tables, which the test is about, had no part in it.
+**Cause.** All copies of the kernels share an installed library, and each new copy, such as an audit's, makes the set-up calls again. A task on another core read the table before it was filled. With no audit of that task, the answer was silently wrong. 82057b98 has the same race. The freeing of old tables, which the test is about, had no part in it.
 
 **Fix.** In a library that links to installed ones, no task runs while a copy is loaded or catches up (`Phase` in `crates/kernels/src/native/turns.rs`). Set-ups still run beside each other, and so do tasks.
 

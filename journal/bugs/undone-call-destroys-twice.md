@@ -11,3 +11,5 @@
 **Cost.** Such a call loads a spare copy for each partition.
 
 **Test.** `python/tests/test_undone_calls.py`.
+
+**Since then,** the change that caused this has been [held back](fixes-held-back.md#sharing-a-common-library-and-a-call-in-every-partition), which ends the bug.

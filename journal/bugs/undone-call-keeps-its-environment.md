@@ -9,3 +9,5 @@
 **Fix.** No call is undone in a library that changes its environment. The other partitions make it in a spare copy.
 
 **Test.** `test_a_variable_that_it_sets_is_new_to_each` in `python/tests/test_undone_calls.py`.
+
+**Since then,** the change that caused this has been [held back](fixes-held-back.md#sharing-a-common-library-and-a-call-in-every-partition), which ends the bug.

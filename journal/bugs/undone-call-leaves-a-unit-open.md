@@ -11,3 +11,5 @@
 **Cost.** Such a call loads the library once for each partition.
 
 **Test.** `test_it_may_leave_its_log_open` in `python/tests/test_units_of_fortran.py`.
+
+**Since then,** the change that caused this has been [held back](fixes-held-back.md#sharing-a-common-library-and-a-call-in-every-partition), which ends the bug.

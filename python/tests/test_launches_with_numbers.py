@@ -57,6 +57,9 @@ end module
 """
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Launch with numbers alone is skipped"
+)
 @pytest.mark.parametrize(
     ("calls", "rate"),
     [([0], 1), ([1], 1), ([2], 2), ([3], 2), ([4, 5], 2), ([0, 1, 2, 3], 4)],

@@ -19,6 +19,7 @@ int fill(stencil_task *task) {{
   *(double *)stencil_write(task, 0, STENCIL_F64, 1).data = {};
   return STENCIL_OK;
 }}"""
+SPLIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Common library is split")
 
 
 @pytest.fixture(autouse=True)
@@ -52,6 +53,7 @@ def u(job: stencil.Job) -> stencil.Field:
     return job.grid((4,), (4,)).field("u")
 
 
+@SPLIT
 def test_set_up_calls_reach_a_common_library(job: stencil.Job, u: stencil.Field) -> None:
     link("common", "double g = 1;")
     a, b = (
@@ -65,6 +67,7 @@ def test_set_up_calls_reach_a_common_library(job: stencil.Job, u: stencil.Field)
     assert results(job, u, a.fill, b.fill) == [16, 16]
 
 
+@SPLIT
 def test_a_library_of_kernels_links_to_another(job: stencil.Job, u: stencil.Field) -> None:
     a = stencil.Library(link("a", KERNELS.format("double g = 1;", "g += x", "g")))
     b = stencil.Library(link("b", KERNELS.format("extern double g;", "g *= x", "g"), "-la"))
@@ -191,9 +194,6 @@ def test_the_c_library_s_own_variables_stay_one(job: stencil.Job, u: stencil.Fie
 
 
 RERUN = """import os, sys, stencil
-from stencil._libraries.setup_calls import SetupCalls
-if sys.argv[1] == "earlier":
-    SetupCalls.note_library = lambda *_: None
 with stencil.Job() as job:
     a, b = stencil.Library("liba.so"), stencil.Library("libb.so")
     u = job.grid((4,), (4,)).field("u")
@@ -206,13 +206,11 @@ with stencil.Job() as job:
 """
 
 
-@pytest.mark.parametrize(("first", "g"), [("earlier", "1.0"), ("present", "7.0")])
-def test_a_rerun_shares_a_common_library_if_its_job_did(
-    cluster: Cluster, first: str, g: str
-) -> None:
+@SPLIT
+def test_a_rerun_shares_a_common_library(cluster: Cluster) -> None:
     link("common", "double g = 1;")
     for name in "ab":
         link(name, KERNELS.format("extern double g;", "g = x", "g"), "-lcommon")
-    words = "run", "--cluster", cluster.folder, "--name", f"common-{first}", put("job.py", RERUN)
-    assert start(*words, "--", first).communicate()[0].split() == [g]
-    assert run(*words, "--", "again")[0].split() == [g]
+    words = "run", "--cluster", cluster.folder, "--name", "common", put("job.py", RERUN)
+    first = start(*words, "--", "first").communicate()[0].split()
+    assert [first, run(*words, "--", "again")[0].split()] == [["7.0"], ["7.0"]]

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from test_libraries_like_programs import KERNELS, folder, link, put, results, u  # noqa: F401
+from test_libraries_like_programs import KERNELS, SPLIT, folder, link, put, results, u  # noqa: F401
 
 import stencil
 
@@ -42,6 +42,7 @@ end function
 """
 
 
+@SPLIT
 def test_each_reads_files_in_its_own_byte_order(job: stencil.Job, u: stencil.Field) -> None:  # noqa: F811
     link("common", "double sum; void share(double *x) { sum += *x; }")
     common = f"-L{Path.cwd()}", "-lcommon", f"-Wl,-rpath,{Path.cwd()}"
@@ -55,6 +56,7 @@ def test_each_reads_files_in_its_own_byte_order(job: stencil.Job, u: stencil.Fie
     assert results(job, u, *(it.fill for it in [*libraries, total])) == [5, 5, 5]
 
 
+@SPLIT
 def test_each_has_its_own_rounding(job: stencil.Job, u: stencil.Field) -> None:  # noqa: F811
     link("common", "double g;")
     top, is_upward = "#include <fenv.h>\nextern double g;", "g + (fegetround() == FE_UPWARD)"
@@ -155,6 +157,7 @@ def test_so_it_does_if_it_keeps_what_it_is_given(
     [("own = 1", "own = 2"), ("own = 1", "g = 5"), ("g = 5", "own = 2"), ("g = 5", "g = 5")],
     ids=["neither", "the reader", "the writer", "both alike"],
 )
+@SPLIT
 def test_calls_reach_it_unless_the_inits_disagree(
     job: stencil.Job,
     u: stencil.Field,  # noqa: F811
@@ -244,11 +247,7 @@ def of_three(last_call: str) -> list[float]:
         return results(job, field, libraries[-1].fill)
 
 
-def test_a_third_is_not_left_without_their_calls() -> None:
-    assert of_three("") == [1]
-
-
-def test_nor_is_one_refused_that_needs_neither() -> None:
+def test_a_third_that_needs_neither_is_not_refused() -> None:
     assert of_three("dt = x") == [3]
 
 
@@ -333,7 +332,6 @@ def test_a_later_kernel_does_not_need_the_calls_files(
     assert results(job, u, *(it.fill for it in libraries)) == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Common library that is set up twice")
 def test_it_may_throw_at_a_second_call() -> None:
     source = 'double g; extern "C" void set(double x) { if (g) throw 1; g = x; }'
     line = "c++", "-shared", "-fPIC", put("common.cc", source), "-o", "libcommon.so"

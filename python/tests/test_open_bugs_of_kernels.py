@@ -35,7 +35,7 @@ def test_each_copy_has_its_own_vendor_s_library(cluster: Cluster) -> None:
         assert results(job, u, library.fill) == [3600]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Common library and stencil_init")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Common library is split")
 def test_stencil_init_reaches_a_common_library() -> None:
     link("common", "double g = 1;")
     a, b = (

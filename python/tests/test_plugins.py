@@ -186,9 +186,9 @@ def test_a_set_up_call_acts_once_in_a_global_plugin(cluster: Cluster) -> None:
         assert results(job, u, library.fill) == [3600]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Older set-up in a global plugin")
+@pytest.mark.xfail(strict=True, raises=stencil.JobFailed, reason="Older set-up in a global plugin")
 def test_a_global_plugin_never_goes_back_to_an_older_set_up() -> None:
-    """One thread runs all tasks. A later partition's spare copy makes the first call again."""
+    """One thread runs all tasks. An audit's copy makes the first call again."""
     source = """static double kept, has_gone_back;
 double keep(double x) { if (x < kept) has_gone_back = 1; return kept = x; }
 double ask(double x) { return has_gone_back; }"""

@@ -118,7 +118,7 @@ def test_so_are_those_that_have_grown() -> None:
 
 
 def in_small_tables(top: str, *flags: str) -> str:
-    """The call allocates as much in blocks of a page. It is made in spare copies, after the first."""
+    """The call allocates as much in blocks of a page."""
     top = TOP.format(f'double *tables[1024]; void stencil_init(void) {{ remove("none"); }} {top}')
     call = f"""if (task->partition < 0) puts("");
   for (int i = 0; i < {COUNT}; i++) {{
@@ -132,6 +132,5 @@ def test_so_are_small_ones() -> None:
     check(stencil.Library, in_small_tables(""))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Set-up that leaks")
 def test_so_are_small_ones_that_shared_code_may_know() -> None:
     check(stencil.Library, in_small_tables("", *INSTALLED))

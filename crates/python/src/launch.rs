@@ -178,11 +178,6 @@ impl Setup {
         let (signature, iteration) = (launch.signature.clone(), Iteration(iteration));
         Ok(Self(SetupCall { name, signature, params, iteration, context }))
     }
-
-    /// The call, as the kernels of another library carry it. It was made to the one in `code`.
-    fn of_sibling(&self, code: &[u8], number: usize) -> Self {
-        Self(self.0.of_sibling(stencil_model::CodeHash::of(code), number))
-    }
 }
 
 fn integer(param: &Bound<'_, PyAny>) -> PyResult<Param> {

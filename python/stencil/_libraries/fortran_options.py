@@ -22,6 +22,4 @@ def constructor(flags: Sequence[str]) -> str:
         for function, given in arguments.items()
         if given
     )
-    # A worker calls it again if other libraries share the run-time library.
-    attributes = '__attribute__((constructor(101), visibility("protected")))'
-    return calls and f"{attributes} void stencil_fortran_options(void) {{{calls}}}"
+    return calls and f"__attribute__((constructor(101))) static void options(void) {{{calls}}}"

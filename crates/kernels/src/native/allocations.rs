@@ -1,21 +1,20 @@
 //! Keeps account of the blocks that one copy of a library allocates.
 //!
 //! They are a part of its [memory](super::memory). Also, unloading a library frees none of them, and
-//! audits load it again and again. So they are freed with it. They are cleared first, or the next copy
-//! would get them with their contents, and would not be fresh.
+//! audits load it again and again. So their pages go back to the system. The blocks themselves stay
+//! allocated: if they were freed, the next copy would get them with their contents, and would not be fresh.
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{c_char, c_int, c_void};
 use std::ops::Range;
-use std::ptr::NonNull;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-use super::sealed::{self, LARGE_BYTES, whole_pages};
-
+/// Noting a block of this size costs little beside using it.
+const LARGE_BYTES: usize = 64 << 10;
 /// These functions of the C library keep a block that they are given, or free it.
 const TAKERS: [&str; 9] = [
     "setbuf",
@@ -104,29 +103,24 @@ impl Allocations {
     }
 
     /// # Safety
-    /// The blocks must be allocated, and no code may know of them any more.
-    pub unsafe fn free_all(&self, blocks: impl IntoIterator<Item = usize>) {
-        // SAFETY: the caller vouches for them.
-        self.during(false, || blocks.into_iter().for_each(|address| unsafe { free(address as _) }));
+    /// No code may know of the added blocks any more.
+    pub unsafe fn free_added(&self) {
+        let added = self.added().into_iter().flatten();
+        // SAFETY: they are allocated, and the caller vouches for the rest.
+        self.during(false, || added.for_each(|address| unsafe { free(address as _) }));
     }
 
     /// Forgets the blocks that are left.
     ///
     /// # Safety
-    /// If it `may_free` them, no code may know of them any more, or have freed one unseen.
-    pub unsafe fn close(&self, may_free: bool) {
-        let blocks = std::mem::take(&mut *self.0.lock()).sizes;
-        for (address, bytes) in blocks.into_iter().filter(|_| may_free) {
-            let (pages, end) = (whole_pages(address, bytes), address + bytes);
-            // SAFETY: all of these lie within the block, and the caller vouches for the rest.
-            unsafe {
-                for edge in [address..pages.start.min(end), pages.end.max(address)..end] {
-                    libc::explicit_bzero(edge.start as _, edge.len());
-                }
-                if !pages.is_empty() {
-                    libc::madvise(pages.start as _, pages.len(), libc::MADV_DONTNEED);
-                }
-                libc::free(address as _);
+    /// If it `may_discard` their contents, no code may know of them any more, or have freed one unseen.
+    pub unsafe fn close(&self, may_discard: bool) {
+        let page = rustix::param::page_size();
+        for (address, bytes) in std::mem::take(&mut *self.0.lock()).sizes {
+            let pages = address.next_multiple_of(page)..(address + bytes) / page * page;
+            if may_discard && !pages.is_empty() {
+                // SAFETY: these pages lie within the block, and the caller vouches for the rest.
+                unsafe { libc::madvise(pages.start as _, pages.len(), libc::MADV_DONTNEED) };
             }
         }
     }
@@ -156,26 +150,18 @@ pub fn may_delete(name: &str) -> bool {
 /// The address of the replacement for the function called `name`, if it has one.
 pub fn address_of(name: &str, with_new: bool) -> Option<usize> {
     let function = match name {
-        "reallocarray" => reallocarray as *const (),
+        "malloc" => malloc as *const (),
+        "calloc" => calloc as _,
+        "realloc" => realloc as _,
+        "reallocarray" => reallocarray as _,
+        "aligned_alloc" => aligned_alloc as _,
+        "posix_memalign" => posix_memalign as _,
         "getline" => getline as _,
         "getdelim" | "__getdelim" => getdelim as _,
         "__cxa_atexit" => at_exit as _,
+        "_Znwm" | "_Znam" if with_new => new as _,
         // Some code gives `delete` what came from `malloc`.
         "free" | "_ZdlPv" | "_ZdaPv" | "_ZdlPvm" | "_ZdaPvm" => free as _,
-        _ => return allocator::<true>(name, with_new),
-    };
-    Some(function as usize)
-}
-
-/// The same for the functions that can [seal](sealed) a block, whether or not that `IS_NOTED`.
-pub fn allocator<const IS_NOTED: bool>(name: &str, with_new: bool) -> Option<usize> {
-    let function = match name {
-        "malloc" => malloc::<IS_NOTED> as *const (),
-        "calloc" => calloc::<IS_NOTED> as _,
-        "realloc" => realloc::<IS_NOTED> as _,
-        "aligned_alloc" => aligned_alloc::<IS_NOTED> as _,
-        "posix_memalign" => posix_memalign::<IS_NOTED> as _,
-        "_Znwm" | "_Znam" if with_new => new::<IS_NOTED> as _,
         _ => return None,
     };
     Some(function as usize)
@@ -211,29 +197,20 @@ fn forget(address: *mut c_void) {
     }
 }
 
-/// Has `plain`, a function of the C library, allocate a block of `bytes`.
-fn allocate(bytes: usize, is_noted: bool, plain: impl Fn(usize) -> *mut c_void) -> *mut c_void {
-    let block = sealed::allocate(bytes, is_noted, plain);
-    if is_noted { note(block, bytes) } else { block }
-}
-
-extern "C" fn malloc<const IS_NOTED: bool>(bytes: usize) -> *mut c_void {
+unsafe extern "C" fn malloc(bytes: usize) -> *mut c_void {
     // A noted block is cleared, since old pointers in it would be taken for the library's.
-    if IS_NOTED && OWNER.get().1 {
-        return calloc::<true>(1, bytes);
-    }
-    // SAFETY: it takes any size.
-    allocate(bytes, IS_NOTED, |bytes| unsafe { libc::malloc(bytes) })
+    // SAFETY: both take any size.
+    unsafe { if OWNER.get().1 { calloc(1, bytes) } else { note(libc::malloc(bytes), bytes) } }
 }
 
-/// C++'s own operator is called only if there was no room, so that it throws.
-extern "C-unwind" fn new<const IS_NOTED: bool>(bytes: usize) -> *mut c_void {
-    let address = malloc::<IS_NOTED>(bytes.max(1));
-    if !address.is_null() {
-        return address;
-    }
-    // SAFETY: the operator has this type, and takes any size. The caller's library links to it.
+/// C++'s own operator is called only if there is no room, so that it throws.
+unsafe extern "C-unwind" fn new(bytes: usize) -> *mut c_void {
+    // SAFETY: both take any size, and the operator has this type. The caller's library links to it.
     unsafe {
+        let address = malloc(bytes.max(1));
+        if !address.is_null() {
+            return address;
+        }
         let library = libloading::Library::new("libstdc++.so.6").ok();
         let find = |it: libloading::Library| {
             Some(*it.get::<unsafe extern "C-unwind" fn(usize) -> *mut c_void>("_Znwm").ok()?)
@@ -242,40 +219,40 @@ extern "C-unwind" fn new<const IS_NOTED: bool>(bytes: usize) -> *mut c_void {
     }
 }
 
-extern "C" fn calloc<const IS_NOTED: bool>(count: usize, size: usize) -> *mut c_void {
-    // SAFETY: it takes any size, and refuses one that has overflowed.
-    allocate(count.saturating_mul(size), IS_NOTED, |bytes| unsafe { libc::calloc(1, bytes) })
-}
-
-extern "C" fn aligned_alloc<const IS_NOTED: bool>(alignment: usize, bytes: usize) -> *mut c_void {
+unsafe extern "C" fn calloc(count: usize, size: usize) -> *mut c_void {
     // SAFETY: it takes any sizes.
-    allocate(bytes, IS_NOTED, |bytes| unsafe { libc::aligned_alloc(alignment, bytes) })
+    note(unsafe { libc::calloc(count, size) }, count.saturating_mul(size))
 }
 
-extern "C" fn posix_memalign<const IS_NOTED: bool>(
-    out: &mut *mut c_void,
+unsafe extern "C" fn aligned_alloc(alignment: usize, bytes: usize) -> *mut c_void {
+    // SAFETY: it takes any sizes.
+    note(unsafe { libc::aligned_alloc(alignment, bytes) }, bytes)
+}
+
+unsafe extern "C" fn posix_memalign(
+    out: *mut *mut c_void,
     alignment: usize,
     bytes: usize,
 ) -> c_int {
-    if !alignment.is_power_of_two() || alignment < size_of::<usize>() {
-        return libc::EINVAL;
+    // SAFETY: the arguments are passed on, and a success has set `out`.
+    unsafe {
+        let error = libc::posix_memalign(out, alignment, bytes);
+        if error == 0 {
+            note(*out, bytes);
+        }
+        error
     }
-    // SAFETY: it takes any size.
-    let block = allocate(bytes, IS_NOTED, |bytes| unsafe { libc::memalign(alignment, bytes) });
-    NonNull::new(block).map(|it| *out = it.as_ptr()).map_or(libc::ENOMEM, |()| 0)
 }
 
-unsafe extern "C" fn realloc<const IS_NOTED: bool>(old: *mut c_void, bytes: usize) -> *mut c_void {
-    if IS_NOTED {
-        forget(old);
-    }
-    // SAFETY: the block is passed on, and again only if that has failed.
-    allocate(bytes, IS_NOTED, |bytes| unsafe { libc::realloc(old, bytes) })
+unsafe extern "C" fn realloc(address: *mut c_void, bytes: usize) -> *mut c_void {
+    forget(address);
+    // SAFETY: the arguments are passed on.
+    note(unsafe { libc::realloc(address, bytes) }, bytes)
 }
 
 unsafe extern "C" fn reallocarray(address: *mut c_void, count: usize, size: usize) -> *mut c_void {
     // SAFETY: the arguments are passed on. A size that has overflowed is refused.
-    unsafe { realloc::<true>(address, count.saturating_mul(size)) }
+    unsafe { realloc(address, count.saturating_mul(size)) }
 }
 
 unsafe extern "C" fn free(address: *mut c_void) {

@@ -37,10 +37,6 @@ pub struct Generators {
     rand48: Option<[u16; 7]>,
 }
 
-/// The state of some [`Generators`]. Only the same ones can take it back.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Position(Random, Option<[u16; 7]>);
-
 thread_local! {
     static CURRENT: RefCell<Generators> =
         const { RefCell::new(Generators { random: None, rand48: None }) };
@@ -62,14 +58,6 @@ impl Generators {
         let result = action();
         *self = CURRENT.take();
         result
-    }
-
-    pub fn position(&self) -> Position {
-        Position(self.random.as_deref().copied().unwrap_or_default(), self.rand48)
-    }
-
-    pub fn return_to(&mut self, Position(random, rand48): Position) {
-        (**self.random.get_or_insert_default(), self.rand48) = (random, rand48);
     }
 }
 

@@ -17,24 +17,23 @@ use stencil_forensics::backtrace;
 use stencil_model::{KernelError, Task};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::allocations::{self, Allocations, allocator};
+use super::allocations::{self, Allocations};
 use super::bundle::{self, Bundle, FORTRAN_RUNTIME};
 use super::calls::{self, Entry, INTERFACE_VERSION};
 use super::context::Environment;
 use super::elf::Elf;
-use super::generators::{FortranSeed, Generators, Position, RandomSeed};
+use super::generators::{FortranSeed, Generators, RandomSeed};
 use super::linker::{self, locate, path};
-use super::memory::{Backup, Reached, SNAPSHOT_BYTES_MAX, Snapshot};
+use super::memory::{Reached, SNAPSHOT_BYTES_MAX, Snapshot};
 use super::openmp::{self, Threads};
 use super::plugins::{Links, Plugins};
 use super::redirect::{self, OwnVariables};
 use super::shim::Shim;
-use super::sibling::Sibling;
 use super::statics::{self, Statics, is_on_heap};
 use super::stops;
 use super::turns::{Entered, Phase};
 use super::units::{self, Units};
-use super::{clashes, fortran_options, printing, reads, restorable, sealed};
+use super::{clashes, printing, reads, restorable};
 use crate::Signature;
 use crate::files::{self, Occasion};
 use crate::float_modes::StartingModes;
@@ -45,7 +44,6 @@ fn is_random(function: &str) -> bool {
 }
 
 /// The files from which instances are made.
-#[derive(Default)]
 pub struct Image {
     /// The one with the kernels is first.
     files: Vec<(String, Elf)>,
@@ -55,78 +53,37 @@ pub struct Image {
     compared: Vec<String>,
     /// Whether a file that this process has loaded itself, as with `ctypes`, is used and not copied.
     uses_loaded_files: bool,
-    /// The files with kernels: the library's own, and then those of its siblings.
-    roots: Vec<Root>,
     /// The names that take [aliases](clashes).
     clashes: BTreeSet<String>,
-    /// The places of the files that several of the roots have.
-    common: BTreeSet<usize>,
-    /// Whether its instances only [try](super::apart) the set-ups.
-    is_on_trial: bool,
-}
-
-/// A file with kernels.
-#[derive(Clone)]
-struct Root {
-    sibling: Option<Sibling>,
-    /// Its place among the files.
-    index: usize,
+    /// The hash of the file with the kernels.
     hash: u64,
-    /// What its constructors and `stencil_init` see, whichever launch needs the copy.
+    /// What constructors and `stencil_init` see, whichever launch needs the copy.
     environment: Environment,
 }
 
 impl Image {
-    pub fn new(uses_loaded_files: bool) -> Self {
-        print_by_line();
-        Self { uses_loaded_files, ..Self::default() }
-    }
-
-    pub fn for_trials() -> Self {
-        Self { is_on_trial: true, ..Self::default() }
-    }
-
-    /// Adds the library itself, or then a sibling, with those of its files that are new.
-    pub fn add(
-        &mut self,
-        sibling: Option<Sibling>,
+    pub fn new(
         bundle: &Bundle,
         environment: Environment,
-    ) -> Result<(), KernelError> {
+        uses_loaded_files: bool,
+    ) -> Result<Self, KernelError> {
+        print_by_line();
         let mut files = bundle.parse()?;
-        self.imports.extend(bundle::imports(&files));
-        self.compared.extend_from_slice(&bundle.compared);
-        let (name, own) = files.remove(0);
-        let hash = xxh3_64(&own.bytes);
-        // One library of kernels may link to another. A file with kernels has no name to link to.
-        let is_own = |it: &(String, Elf)| it.0 != name && it.1.bytes == own.bytes;
-        let known = self.files.iter().position(is_own);
-        self.common.extend(known);
-        let index = known.unwrap_or_else(|| {
-            self.files.push((name.clone(), own));
-            self.files.len() - 1
-        });
-        self.roots.push(Root { sibling, index, hash, environment });
-        for (link, elf) in files {
-            let is_same =
-                |it: &(String, Elf)| it.0 == link || it.0 == name && it.1.bytes == elf.bytes;
-            let known = self.files.iter().position(is_same);
-            self.common.extend(known);
-            match known {
-                Some(index) => self.files[index].0 = link,
-                None => self.files.push((link, elf)),
-            }
-        }
-        let is_shipped = |name: &str| self.files.iter().any(|(shipped, _)| shipped == name);
-        let mut needed = self.files.iter().flat_map(|(_, elf)| &elf.needed);
-        let runtime = needed.find(|name| name.starts_with(FORTRAN_RUNTIME) && !is_shipped(name));
+        let imports = bundle::imports(&files);
+        let is_shipped = |name: &str| files.iter().any(|(shipped, _)| shipped == name);
+        let runtime = files
+            .iter()
+            .flat_map(|(_, elf)| &elf.needed)
+            .find(|name| name.starts_with(FORTRAN_RUNTIME) && !is_shipped(name));
         let runtime = runtime.and_then(|name| {
             let (_, path) = locate(name, 0)?;
             Some((name.to_owned(), Elf::parse(std::fs::read(path).ok()?)?))
         });
-        self.files.extend(runtime);
-        self.clashes = clashes::among(self.user_files().map(|(_, elf)| elf));
-        Ok(())
+        files.extend(runtime);
+        let hash = files.first().map_or(0, |(_, elf)| xxh3_64(&elf.bytes));
+        let own = files.iter().filter(|(name, _)| !name.starts_with(FORTRAN_RUNTIME));
+        let (clashes, compared) = (clashes::among(own.map(|it| &it.1)), bundle.compared.clone());
+        Ok(Self { files, imports, compared, uses_loaded_files, clashes, hash, environment })
     }
 
     /// Whether its kernels can keep state that is not in static variables, where it would be seen.
@@ -139,21 +96,10 @@ impl Image {
         self.imports.iter().any(is_hidden) || !self.compared.is_empty() || self.has_thread_locals()
     }
 
-    /// Whether a call can advance a descriptor, or a generator that cannot be put back.
-    fn moves_unseen_positions(&self) -> bool {
-        let moves = |name: &str| {
-            matches!(name, "_gfortran_rand" | "_gfortran_irand" | "read") || name.contains("lseek")
-        };
-        self.user_imports().any(moves)
-    }
-
-    /// Whether a call can do what no backup undoes. A thread or its destructor would go on, for example.
-    fn outreaches_backups(&self) -> bool {
-        let lasts = |name: &str| {
-            name.starts_with("__cxa_thread_atexit")
-                || matches!(name, "setenv" | "putenv" | "unsetenv")
-        };
-        self.moves_unseen_positions() || self.starts_threads() || self.user_imports().any(lasts)
+    /// Whether a call can change what neither an instance's memory nor its units show.
+    fn reaches_unseen_state(&self) -> bool {
+        let moves = |name: &str| name.contains("rand") || name.contains("lseek") || name == "read";
+        self.links_to_installed() || self.user_imports().any(moves)
     }
 
     /// Whether putting an instance's [memory](super::memory) back is safe, and undoes a task.
@@ -192,10 +138,10 @@ impl Image {
     }
 
     /// This machine's side of the comparison with the driver's. An instance must be loaded.
-    pub fn platform(bundle: &Bundle) -> Result<Platform, KernelError> {
+    pub fn platform(&self) -> Platform {
         let path = |name| locate(name, libc::RTLD_NOLOAD).unwrap_or_default().1;
-        let paths = bundle.compared.iter().map(|name| (name.clone(), path(name))).collect();
-        Ok(Platform::of_library(&bundle::imports(&bundle.parse()?), &paths))
+        let paths = self.compared.iter().map(|name| (name.clone(), path(name))).collect();
+        Platform::of_library(&self.imports, &paths)
     }
 
     /// The user's own files, with their indexes. The Fortran run-time library is left out.
@@ -220,13 +166,9 @@ impl Image {
 
     fn can_track_blocks(&self) -> bool {
         !self.uses_loaded_files
-            && !self.defines_new()
+            // The C++ library frees some of what such an operator allocates.
+            && !self.files.iter().any(|(_, elf)| elf.defines_new)
             && !self.imports.iter().any(|name| allocations::may_take_blocks(name))
-    }
-
-    /// The C++ library frees some of what such an operator allocates.
-    fn defines_new(&self) -> bool {
-        self.files.iter().any(|(_, elf)| elf.defines_new)
     }
 
     fn write_files(&self, voice: Voice) -> Result<Copies, Box<dyn Error>> {
@@ -245,27 +187,19 @@ impl Image {
         let mut shim = needs_shim.then(Shim::load).transpose()?;
         let of_shim = shim.as_ref().map(Shim::addresses).unwrap_or_default();
         let is_tracked = self.can_track_blocks();
-        // A call that has registered a destructor is never undone, even if its blocks are not tracked.
-        let is_hooked = |name: &str| is_tracked || name == "__cxa_atexit";
         let with_new = !self.imports.iter().any(|name| allocations::may_delete(name));
-        // An installed library may bring its own operators too.
-        let has_plain_new = !self.links_to_installed() && !self.defines_new();
         let names = self.files.iter().map(|(name, _)| &**name);
         let paths: BTreeMap<&str, String> = names.zip(files.iter().map(path)).collect();
-        for (((file_name, elf), mut file), _) in
+        for (((_, elf), mut file), _) in
             self.files.iter().zip(&files).zip(is_copied).filter(|it| it.1)
         {
-            let may_seal = *sealed::IS_POSSIBLE && !file_name.starts_with(FORTRAN_RUNTIME);
+            let own_path = path(file);
             let path_of = |name: &str| paths.get(name).map(String::as_str);
             let address_of = |name: &str| {
-                // On trial, a failed assertion is a failure like any other.
-                let is_caught = self.is_on_trial && matches!(name, "abort" | "__assert_fail");
-                redirect::address_of(if is_caught { "exit" } else { name })
+                redirect::address_of(name)
                     .or_else(|| openmp::address_of(name, self.numbers_threads()))
                     .or_else(|| reads::address_of(name))
-                    .or_else(|| allocations::address_of(name, with_new).filter(|_| is_hooked(name)))
-                    .or_else(|| allocator::<false>(name, has_plain_new).filter(|_| may_seal))
-                    .or_else(|| sealed::address_of(name))
+                    .or_else(|| allocations::address_of(name, with_new).filter(|_| is_tracked))
                     .or_else(|| of_shim.get(name).copied())
                     .or_else(|| voice.address_of(name))
             };
@@ -273,7 +207,7 @@ impl Image {
             let is_own = |name: &str| {
                 std::ptr::eq(elf, &self.files[0].1) && !allocations::is_of_allocator(name)
             };
-            let relinked = elf.relinked(&path(file), path_of, address_of, is_own, alias_of);
+            let relinked = elf.relinked(&own_path, path_of, address_of, is_own, alias_of);
             file.write_all(&relinked.ok_or("it has over 4 GiB of static variables")?)?;
         }
         if let Some(shim) = &mut shim {
@@ -314,50 +248,9 @@ impl Copies {
     }
 }
 
-/// A kernel's function, as a distance from the address at which one of the files with kernels is loaded.
+/// A kernel's function, as a distance from the address at which its library is loaded.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Function {
-    root: usize,
-    offset: usize,
-}
-
-/// A file with kernels, as one instance has loaded it.
-struct Loaded {
-    root: Root,
-    library: Library,
-    base: usize,
-    /// Those that its own `stencil_init` and set-up calls have left.
-    modes: StartingModes,
-}
-
-impl Loaded {
-    /// Finds a symbol in the file itself. `dlsym` also searches its dependencies, and the C
-    /// library has functions called `step` and `advance`.
-    fn own_symbol(&self, name: &str) -> Option<usize> {
-        [Some(name.into()), clashes::alias(name)].into_iter().flatten().find_map(|name| {
-            // SAFETY: only the address is taken.
-            let address = *unsafe { self.library.get::<*const c_void>(&name[..]) }.ok()?;
-            (backtrace::locate(address as usize)?.base == self.base).then_some(address as usize)
-        })
-    }
-
-    fn check_version(&self) -> Result<(), KernelError> {
-        let version = self.own_symbol("stencil_interface_version").ok_or(
-            "its library has no interface version; include stencil.h, or link the Fortran module",
-        )?;
-        // SAFETY: `stencil.h` gives this symbol this type in every version of the interface.
-        let built_for =
-            unsafe { std::mem::transmute::<usize, extern "C" fn() -> c_int>(version) }();
-        if (1..=INTERFACE_VERSION).contains(&built_for) {
-            return Ok(());
-        }
-        Err(format!(
-            "its library was built for interface version {built_for}, and this worker has version \
-             {INTERFACE_VERSION}; rebuild it with this release's stencil.h"
-        )
-        .into())
-    }
-}
+pub struct Function(usize);
 
 /// Whether what an instance prints and writes reaches the user.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -439,32 +332,15 @@ impl ProcessState {
     }
 }
 
-/// What a set-up call can change in an instance, as far as that can be seen.
-#[derive(PartialEq)]
-pub struct Visible {
-    memory: Vec<u64>,
-    plugins: Vec<Range<usize>>,
-    units: Vec<(c_int, i64)>,
-    generators: (Position, Option<FortranSeed>),
-}
-
-/// What a set-up call has done, besides setting variables.
-pub struct Conduct {
-    /// Whether it may have read its partition's number.
-    pub read_partition: bool,
-    /// Whether it has opened a log, and left that open.
-    pub keeps_log: bool,
-}
-
 /// One loaded copy of an [`Image`]. It runs one task at a time.
 pub struct Instance {
-    /// Empty once it is unloaded.
-    roots: Vec<Loaded>,
+    /// `None` once it is unloaded.
+    library: Option<Library>,
+    /// The address at which the file with the kernels is loaded.
+    base: usize,
     copies: Copies,
     /// Where its static variables are.
     segments: Vec<Range<usize>>,
-    /// Those of them that several of its roots have.
-    common_segments: Vec<Range<usize>>,
     /// The static variables that have symbols, with their addresses.
     variables: Vec<(String, Range<usize>)>,
     /// Whether the library starts threads. It is then never unloaded, since they may still run its
@@ -474,18 +350,18 @@ pub struct Instance {
     /// library has thread-local variables, or the dynamic linker would not unload the previous
     /// copy.
     leaks_unseen: bool,
-    /// Whether its blocks are freed when it is unloaded.
+    /// Whether the pages of its blocks go back to the system when it is unloaded.
     discards_blocks: bool,
-    links_to_installed: bool,
-    /// Whether a call can change what neither its memory nor its units show.
     reaches_unseen_state: bool,
-    can_be_restored: bool,
-    outreaches_backups: bool,
-    reads_units: bool,
+    links_to_installed: bool,
+    /// `None` unless it reads any.
     units: Option<Units>,
     threads: Threads,
     /// The dynamic linker's number for each file with thread-local variables, and their size.
     thread_locals: Vec<(usize, usize)>,
+    image_hash: u64,
+    /// Whether its last task or set-up call ended with a log open.
+    pub has_open_log: bool,
     process: ProcessState,
 }
 
@@ -508,180 +384,109 @@ impl Instance {
 
     fn open(image: &Image, copies: Copies, voice: Voice) -> Result<Self, KernelError> {
         let _turn = image.links_to_installed().then(|| Phase::SetUp.enter());
-        let mut instance = Self::link(image, copies, voice)?;
-        (0..image.roots.len()).try_for_each(|root| instance.initialize(root)).map(|()| instance)
-    }
-
-    /// Loads a muted copy, and runs only its constructors.
-    pub fn link_on_trial(image: &Image) -> Result<Self, KernelError> {
-        let _turn = image.links_to_installed().then(|| Phase::SetUp.enter());
-        let files = image.write_files(Voice::Muted).map_err(|error| cannot_load(&*error))?;
-        Self::link(image, files, Voice::Muted)
-    }
-
-    /// Like [`Self::load`]. `None` if a sibling's `stencil_init` may replace what the library's own has
-    /// put in their common files.
-    pub fn on_trial(image: &Image) -> Result<Option<Self>, KernelError> {
-        let _turn = image.links_to_installed().then(|| Phase::SetUp.enter());
-        let (mut instance, siblings) = (Self::link_on_trial(image)?, 1..image.roots.len());
-        let are_rivals = instance.has_init(0) && siblings.clone().any(|it| instance.has_init(it));
-        let has_set = instance.changes_common(0..1)?;
-        let is_hidden = instance.common_memory().1;
-        let is_replaced = instance.changes_common(siblings.clone())?;
-        // What its own sets may equal the default, and then shows only after the others.
-        let sets_back = || -> Result<bool, KernelError> {
-            let mut reversed = Self::link_on_trial(image)?;
-            reversed.changes_common(siblings)?;
-            reversed.changes_common(0..1)
-        };
-        let is_at_risk = are_rivals && (is_hidden || is_replaced && (has_set || sets_back()?));
-        Ok((!is_at_risk).then_some(instance))
-    }
-
-    /// Runs the `stencil_init` of each of these roots, and says whether that changed the common files.
-    fn changes_common(&mut self, mut roots: Range<usize>) -> Result<bool, KernelError> {
-        let before = self.common_memory();
-        roots.try_for_each(|root| self.initialize(root))?;
-        Ok(self.common_memory() != before)
-    }
-
-    /// Hashes of those files' memory, and whether that leads to more, which cannot be read.
-    fn common_memory(&self) -> (Vec<u64>, bool) {
-        let variables = self.with_thread_locals(&self.common_segments);
-        // SAFETY: the variables and their blocks are mapped, and the instance is not running.
-        unsafe {
-            let reached = Reached::from(&variables, &self.process.allocations, None, |_| true);
-            (statics::hashes(&[variables, reached.blocks].concat()), reached.has_foreign)
-        }
-    }
-
-    fn has_init(&self, root: usize) -> bool {
-        self.roots[root].own_symbol("stencil_init").is_some()
-    }
-
-    /// Loads the files, which runs their constructors.
-    fn link(image: &Image, copies: Copies, voice: Voice) -> Result<Self, KernelError> {
         let files = &copies.files;
-        let (mut process, mut roots, mut set_up) = (ProcessState::new(voice), Vec::new(), Ok(true));
-        let base = |index: usize| Some(locate(&path(&files[index]), libc::RTLD_NOLOAD)?.0);
-        for root in &image.roots {
-            // SAFETY: running the user's code, constructors included, is the purpose.
-            let open =
-                || unsafe { Library::open(Some(path(&files[root.index])), RTLD_NOW | RTLD_LOCAL) };
-            let mut library = None;
-            // Constructors find their files as the first copy's did, under another key than `stencil_init`.
-            set_up = set_up.and(files::thread::set_up(!root.hash, Occasion::Copy, || {
-                library = Some(process.prepare(root.environment, open));
-                Ok(true)
-            }));
-            let library =
-                library.expect("the call was made").map_err(|error| cannot_load(&error))?;
-            roots.push(Loaded {
-                root: root.clone(),
-                library,
-                base: base(root.index).unwrap_or_default(),
-                modes: StartingModes::default(),
-            });
-        }
+        let (mut process, environment) = (ProcessState::new(voice), image.environment);
+        // SAFETY: running the user's code, constructors included, is the purpose.
+        let open = || unsafe { Library::open(Some(path(&files[0])), RTLD_NOW | RTLD_LOCAL) };
+        let mut library = None;
+        // Constructors find their files as the first copy's did, under another key than `stencil_init`.
+        let set_up = files::thread::set_up(!image.hash, Occasion::Copy, || {
+            library = Some(process.prepare(environment, open));
+            Ok(true)
+        });
+        let library = library.expect("the call was made").map_err(|error| cannot_load(&error))?;
         image.keep_openmp_loaded();
         if image.user_imports().any(is_random) {
             // SAFETY: the symbol has this type, and is used only while the library is loaded.
-            let generator = unsafe { symbol::<RandomSeed>(&roots, RandomSeed::SYMBOL) };
-            process.fortran_seed = generator.map(|it| (it, it.get()));
+            let generator = unsafe { library.get::<RandomSeed>(RandomSeed::SYMBOL) }.ok();
+            process.fortran_seed = generator.map(|it| (*it, it.get()));
         }
         if !image.uses_loaded_files && (image.opens_files() || !image.compared.is_empty()) {
             stencil_paths::attach().map_err(|error| cannot_load(&error))?;
         }
-        let loaded = image.user_files().filter_map(|(index, elf)| Some((index, base(index)?, elf)));
-        let (mut segments, mut common, mut variables) = (Vec::new(), Vec::new(), Vec::new());
-        for (index, base, elf) in loaded {
+        let base = |index: usize| Some(locate(&path(&files[index]), libc::RTLD_NOLOAD)?.0);
+        let loaded = image.user_files().filter_map(|(index, elf)| Some((base(index)?, elf)));
+        let (mut segments, mut variables) = (Vec::new(), Vec::new());
+        for (base, elf) in loaded {
             let shifted = |range: &Range<usize>| base + range.start..base + range.end;
             segments.extend(elf.writable.iter().map(shifted));
-            common
-                .extend(elf.writable.iter().map(shifted).filter(|_| image.common.contains(&index)));
             variables.extend(elf.variables.iter().map(|(name, at)| (name.clone(), shifted(at))));
         }
         let with_locals = image.user_files().filter(|(_, elf)| elf.thread_local_bytes > 0);
         let thread_locals = with_locals
             .filter_map(|(index, elf)| Some((module_id(&files[index])?, elf.thread_local_bytes)));
         let takes_inquiries = image.files.iter().any(|it| units::takes_inquiries(&it.0));
-        let instance = Self {
-            // SAFETY: only addresses are taken, and they are used only while the files are loaded.
-            units: unsafe { Units::of(|name| symbol(&roots, name), takes_inquiries) },
+        // SAFETY: only addresses are taken, and they are used only while the files are loaded.
+        let units = unsafe { Units::of(|name| Some(*library.get(name).ok()?), takes_inquiries) };
+        let mut instance = Self {
+            base: base(0).unwrap_or_default(),
             segments,
-            common_segments: common,
             variables,
             is_permanent: image.starts_threads(),
             leaks_unseen: image.has_thread_locals(),
-            discards_blocks: image.keeps_its_blocks(),
+            discards_blocks: voice == Voice::Muted && image.keeps_its_blocks(),
+            reaches_unseen_state: image.reaches_unseen_state(),
             links_to_installed: image.links_to_installed(),
-            reaches_unseen_state: image.links_to_installed() || image.moves_unseen_positions(),
-            can_be_restored: image.can_be_restored(),
-            outreaches_backups: image.outreaches_backups(),
-            reads_units: image.user_imports().any(|name| name == "_gfortran_st_read"),
-            threads: Threads::of(&roots[0].library),
+            units: units.filter(|_| image.user_imports().any(|name| name == "_gfortran_st_read")),
+            threads: Threads::of(&library),
             thread_locals: thread_locals.collect(),
-            roots,
+            library: Some(library),
             copies,
+            image_hash: image.hash,
+            has_open_log: false,
             process,
         };
         set_up?;
-        instance.roots.iter().try_for_each(Loaded::check_version)?;
-        instance.select_options(0);
+        instance.check_version()?;
+        if let Some(init) = instance.own_symbol("stencil_init") {
+            // SAFETY: `stencil.h` gives it this type.
+            let init = unsafe { std::mem::transmute::<usize, unsafe extern "C" fn()>(init) };
+            // SAFETY: it is the user's code.
+            let call = || flushed(instance.threads.hold(|| unsafe { stops::catch(|| init()) }));
+            let set_up = || instance.process.set_up(environment, call).map(|_| true);
+            files::thread::set_up(image.hash, Occasion::Copy, set_up)
+                .map_err(|why| format!("its library's `stencil_init` failed: {why}"))?;
+        }
         Ok(instance)
     }
 
-    /// Runs the `stencil_init` of one file with kernels, if it has one.
-    fn initialize(&mut self, root: usize) -> Result<(), KernelError> {
-        let Some(init) = self.roots[root].own_symbol("stencil_init") else { return Ok(()) };
-        let Root { hash, environment, .. } = self.roots[root].root;
-        // SAFETY: `stencil.h` gives it this type.
-        let init = unsafe { std::mem::transmute::<usize, unsafe extern "C" fn()>(init) };
-        self.as_root(root, |Self { process, threads, .. }| {
-            // SAFETY: it is the user's code.
-            let call = || flushed(threads.hold(|| unsafe { stops::catch(|| init()) }));
-            let set_up = || process.set_up(environment, call).map(|()| true);
-            files::thread::set_up(hash, Occasion::Copy, set_up)
-                .map_err(|why| format!("its library's `stencil_init` failed: {why}"))?;
-            Ok(())
-        })
-    }
-
-    /// Runs `action` with the Fortran options and the floating-point modes of one file with kernels.
-    /// Otherwise those of the first hold.
-    fn as_root<T>(&mut self, root: usize, action: impl FnOnce(&mut Self) -> T) -> T {
-        self.select_options(root);
-        self.roots[0].modes = self.process.modes;
-        self.process.modes = self.roots[root].modes;
-        let result = action(self);
-        self.roots[root].modes = self.process.modes;
-        self.process.modes = self.roots[0].modes;
-        self.select_options(0);
-        result
-    }
-
-    /// Has Fortran's run-time library follow the flags of one file with kernels, if it serves several.
-    fn select_options(&self, root: usize) {
-        let setter = |it: &Loaded| it.own_symbol(fortran_options::SETTER);
-        if self.roots.len() > 1 && self.roots.iter().any(|it| setter(it).is_some()) {
-            // SAFETY: only addresses are taken, and these are the ones that it asks for.
-            unsafe {
-                fortran_options::select(|it| symbol(&self.roots, it), setter(&self.roots[root]))
-            }
+    fn check_version(&self) -> Result<(), KernelError> {
+        let version = self.own_symbol("stencil_interface_version").ok_or(
+            "its library has no interface version; include stencil.h, or link the Fortran module",
+        )?;
+        // SAFETY: `stencil.h` gives this symbol this type in every version of the interface.
+        let built_for =
+            unsafe { std::mem::transmute::<usize, extern "C" fn() -> c_int>(version) }();
+        if (1..=INTERFACE_VERSION).contains(&built_for) {
+            return Ok(());
         }
+        Err(format!(
+            "its library was built for interface version {built_for}, and this worker has version \
+             {INTERFACE_VERSION}; rebuild it with this release's stencil.h"
+        )
+        .into())
     }
 
     /// The kernel called `name`, which is valid for every instance of the same image.
-    pub fn find(&self, sibling: Option<&Sibling>, name: &str) -> Result<Function, KernelError> {
-        let root = self.roots.iter().position(|it| it.root.sibling.as_ref() == sibling);
-        let root = root.expect("an image has the siblings of all its kernels");
-        let address = self.roots[root].own_symbol(name).ok_or_else(|| {
+    pub fn find(&self, name: &str) -> Result<Function, KernelError> {
+        let address = self.own_symbol(name).ok_or_else(|| {
             format!(
                 "its library has no symbol `{name}`; check the spelling, and use extern \"C\" in \
                  C++, or bind(C) in Fortran, which makes the name lower case"
             )
         })?;
-        Ok(Function { root, offset: address - self.roots[root].base })
+        Ok(Function(address - self.base))
+    }
+
+    /// Finds a symbol in the library itself. `dlsym` also searches its dependencies, and the C
+    /// library has functions called `step` and `advance`.
+    fn own_symbol(&self, name: &str) -> Option<usize> {
+        [Some(name.into()), clashes::alias(name)].into_iter().flatten().find_map(|name| {
+            // SAFETY: only the address is taken.
+            let address =
+                *unsafe { self.library.as_ref()?.get::<*const c_void>(&name[..]) }.ok()?;
+            (backtrace::locate(address as usize)?.base == self.base).then_some(address as usize)
+        })
     }
 
     /// Waits until no instance is in the other phase, if they may share an installed library.
@@ -699,15 +504,15 @@ impl Instance {
     ) -> Result<(), KernelError> {
         let (entry, _turn) = (self.entry(function), self.enter(Phase::Task));
         let call = || flushed(self.threads.hold(|| calls::call(entry, signature, task)));
-        match self.process.run(environment, false, call) {
-            (Ok(()), true) => {
-                Err("it drew from `rand` or a relative without seeding it first, so the \
+        let (outcome, drew_unseeded) = self.process.run(environment, false, call);
+        self.has_open_log = outcome?;
+        if drew_unseeded {
+            return Err("it drew from `rand` or a relative without seeding it first, so the \
                 numbers would depend on earlier tasks; seed it in every task, from the partition \
                 and the iteration"
-                    .into())
-            }
-            (outcome, _) => outcome,
+                .into());
         }
+        Ok(())
     }
 
     /// Makes a [set-up call](super::setup).
@@ -717,68 +522,20 @@ impl Instance {
         signature: &Signature,
         environment: Environment,
         task: &mut Task<'_>,
-    ) -> Result<Conduct, KernelError> {
+    ) -> Result<(), KernelError> {
         let entry = self.entry(function);
-        let call = || calls::call_watching_partition(entry, signature, task);
-        let newest_log = stencil_paths::newest_log();
-        self.as_root(function.root, |Self { process, threads, .. }| {
-            process.set_up(environment, || {
-                let read_partition = threads.hold(call)?;
-                let keeps_log = stencil_paths::report_open_files() > newest_log;
-                Ok(Conduct { read_partition, keeps_log })
-            })
-        })
-    }
-
-    pub fn visible(&self, task: &Task<'_>) -> Visible {
-        let ProcessState { generators, fortran_seed, .. } = &self.process;
-        let generators = (generators.position(), fortran_seed.map(|it| it.1));
-        let plugins = self.plugin_segments();
-        Visible { memory: self.hash_memory(task), plugins, units: self.units(), generators }
-    }
-
-    /// A copy of its memory, which must not outlive the instance or the thread.
-    pub fn back_up(&self, task: &Task<'_>) -> Backup {
-        let (variables, reached) = self.memory(task);
-        // SAFETY: the variables are mapped for as long as the instance is loaded and the thread lives.
-        unsafe { Backup::new(&[variables, reached.blocks].concat(), &self.process.allocations) }
-    }
-
-    /// Whether a backup holds all that a call can change. A `FILE`'s position is not in one, for example.
-    /// Before any other set-up it can hold no such handle, and undoing frees what a spare would leak.
-    pub fn can_undo(&self, is_first_call: bool, task: &Task<'_>) -> bool {
-        let has_init = (0..self.roots.len()).any(|root| self.has_init(root));
-        (self.can_be_restored || is_first_call && !has_init)
-            && !self.outreaches_backups
-            && !self.memory(task).1.has_foreign
-    }
-
-    /// Undoes the set-up call that it has just made. Returns false, and changes nothing, if it cannot.
-    pub fn undo(&mut self, before: &Visible, backup: &Backup, task: &Task<'_>) -> bool {
-        if self.units() != before.units
-            || self.plugin_segments() != before.plugins
-            || !backup.restore(&self.process.allocations, task)
-        {
-            return false;
-        }
-        let (position, seed) = before.generators;
-        self.process.generators.return_to(position);
-        self.process.fortran_seed = self.process.fortran_seed.map(|it| it.0).zip(seed);
-        true
+        let call = || flushed(self.threads.hold(|| calls::call(entry, signature, task)));
+        self.process.set_up(environment, call).map(|it| self.has_open_log = it)
     }
 
     /// The key under which the job keeps the files of the last of the set-up calls with these hashes.
-    /// Only its own library's calls count, since that may be loaded with other siblings elsewhere.
-    pub fn set_up_key(&self, last: Function, calls: impl Iterator<Item = (Function, u64)>) -> u64 {
-        let add = |key, (_, call): (_, u64)| xxh3_64_with_seed(&call.to_le_bytes(), key);
-        calls.filter(|it| it.0.root == last.root).fold(self.roots[last.root].root.hash, add)
+    pub fn set_up_key(&self, calls: &[u64]) -> u64 {
+        calls.iter().fold(self.image_hash, |key, call| xxh3_64_with_seed(&call.to_le_bytes(), key))
     }
 
     fn entry(&self, function: Function) -> Entry {
         // SAFETY: the user named this symbol as a kernel, and the interface gives kernels this type.
-        unsafe {
-            std::mem::transmute::<usize, Entry>(self.roots[function.root].base + function.offset)
-        }
+        unsafe { std::mem::transmute::<usize, Entry>(self.base + function.0) }
     }
 
     /// Starts to watch its static variables. The watch must not outlive the instance.
@@ -789,10 +546,10 @@ impl Instance {
 
     /// Its variables, with this thread's, and what they lead to.
     fn memory(&self, task: &Task<'_>) -> (Vec<Range<usize>>, Reached) {
-        let variables = self.with_thread_locals(&self.segments);
+        let variables = self.segments_with_thread_locals();
         // SAFETY: the variables are mapped for as long as the instance is loaded.
         let reached =
-            unsafe { Reached::from(&variables, &self.process.allocations, Some(task), |_| true) };
+            unsafe { Reached::from(&variables, &self.process.allocations, task, |_| true) };
         (variables, reached)
     }
 
@@ -809,18 +566,8 @@ impl Instance {
     }
 
     /// The number and the position of each Fortran unit that it has opened, if it reads any.
-    fn units(&self) -> Vec<(c_int, i64)> {
-        self.units.as_ref().filter(|_| self.reads_units).map(Units::positions).unwrap_or_default()
-    }
-
-    /// The numbers of those units, whether or not it reads any. No backup can close one.
-    pub fn open_units(&self) -> Vec<c_int> {
-        self.units.iter().flat_map(Units::open).collect()
-    }
-
-    /// Fortran refuses that, but a muted instance gets another private file each time.
-    pub fn has_one_file_open_twice(&self) -> bool {
-        self.units.as_ref().is_some_and(Units::have_one_file_twice)
+    pub fn units(&self) -> Vec<(c_int, i64)> {
+        self.units.as_ref().map(Units::positions).unwrap_or_default()
     }
 
     /// Whether it holds too many blocks for a snapshot.
@@ -836,11 +583,11 @@ impl Instance {
         }
         // SAFETY: the variables are mapped for as long as the instance is loaded and the thread lives.
         unsafe {
-            Snapshot::new(&self.with_thread_locals(&self.segments), &self.process.allocations, task)
+            Snapshot::new(&self.segments_with_thread_locals(), &self.process.allocations, task)
         }
     }
 
-    fn with_thread_locals(&self, segments: &[Range<usize>]) -> Vec<Range<usize>> {
+    fn segments_with_thread_locals(&self) -> Vec<Range<usize>> {
         unsafe extern "C" {
             fn __tls_get_addr(module_and_offset: &[usize; 2]) -> usize;
         }
@@ -849,17 +596,14 @@ impl Instance {
             let start = unsafe { __tls_get_addr(&[module, 0]) };
             start..start + bytes
         });
-        segments.iter().cloned().chain(own).chain(self.plugin_segments()).collect()
-    }
-
-    fn plugin_segments(&self) -> Vec<Range<usize>> {
-        self.copies.plugins().map(Plugins::segments).unwrap_or_default()
+        let plugins = self.copies.plugins().into_iter().flat_map(Plugins::segments);
+        self.segments.iter().cloned().chain(own).chain(plugins).collect()
     }
 
     /// Whether a variable seems to point to something that it has allocated.
     pub fn has_allocated(&self) -> bool {
         // SAFETY: the variables are mapped for as long as the instance is loaded.
-        unsafe { statics::any_word(&self.with_thread_locals(&self.segments), is_on_heap) }
+        unsafe { statics::any_word(&self.segments_with_thread_locals(), is_on_heap) }
     }
 
     /// Whether reloading it may leak memory.
@@ -867,22 +611,12 @@ impl Instance {
         self.is_permanent || self.leaks_unseen || self.has_allocated()
     }
 
-    /// Whether threads of its own may go on using what a call has allocated.
-    pub fn starts_threads(&self) -> bool {
-        self.is_permanent || self.copies.plugins().is_some_and(Plugins::start_threads)
-    }
-
-    /// Unloads it, and says whether its code has gone.
-    pub fn close(mut self) -> bool {
-        self.unload().is_some()
-    }
-
     /// Returns the files, unless the dynamic linker still knows a library by one of their paths.
     /// Those must stay open for good, so that no later file is mistaken for one of them.
     fn unload(&mut self) -> Option<Copies> {
-        let library = Some(std::mem::take(&mut self.roots)).filter(|it| !it.is_empty())?;
-        let starts_threads = self.starts_threads();
-        let copies = std::mem::take(&mut self.copies);
+        let (library, copies) = (self.library.take()?, std::mem::take(&mut self.copies));
+        let starts_threads =
+            self.is_permanent || copies.plugins().is_some_and(Plugins::start_threads);
         let have_plugins_gone = if starts_threads {
             std::mem::forget(library);
             false
@@ -919,15 +653,9 @@ impl Drop for Instance {
 
 /// Writes out the logs that code has left open. Its process may be killed at any time, and a task
 /// that a checkpoint holds is never run again. Code that has failed may still hold a file's lock.
-fn flushed<T, E>(outcome: Result<T, E>) -> Result<T, E> {
-    outcome.inspect(|_| _ = stencil_paths::report_open_files())
-}
-
-/// # Safety
-/// The symbol must have this type, and must be used only while `roots` are loaded.
-unsafe fn symbol<T: Copy>(roots: &[Loaded], name: &str) -> Option<T> {
-    // SAFETY: the caller vouches for it.
-    roots.iter().find_map(|it| Some(*unsafe { it.library.get::<T>(name) }.ok()?))
+/// Returns whether there are any.
+fn flushed<E>(outcome: Result<(), E>) -> Result<bool, E> {
+    outcome.map(|()| stencil_paths::report_open_files() > 0)
 }
 
 /// A file with these contents that this process has mapped.

@@ -18,7 +18,6 @@ pub const SNAPSHOT_BYTES_MAX: usize = 16 << 20;
 /// In a larger region, Linux is asked which pages have been written.
 const COMPARED_BYTES_MAX: usize = 64 << 10;
 const CHUNK_BYTES: usize = 4 << 10;
-static ZEROS: [u8; CHUNK_BYTES] = [0; _];
 /// An address this near to a local variable is on the same stack.
 const STACK_BYTES: usize = 256 << 10;
 
@@ -39,7 +38,7 @@ impl Reached {
     pub unsafe fn from(
         roots: &[Addresses],
         allocations: &Allocations,
-        task: Option<&Task<'_>>,
+        task: &Task<'_>,
         wanted: impl Fn(usize) -> bool,
     ) -> Self {
         let mut reached = Self { blocks: Vec::new(), has_foreign: false };
@@ -54,8 +53,7 @@ impl Reached {
                             reached.blocks.push(it);
                         }
                         Some(_) => {}
-                        None if reached.has_foreign || task.is_some_and(|it| is_lent(word, it)) => {
-                        }
+                        None if reached.has_foreign || is_lent(word, task) => {}
                         None => reached.has_foreign = is_on_heap(word),
                     }
                 }
@@ -79,67 +77,6 @@ fn is_lent(address: usize, task: &Task<'_>) -> bool {
         || fields.any(|it| address.wrapping_sub(it.as_ptr().addr()) <= it.len())
 }
 
-/// A copy of an instance's memory, of any size, from just before a set-up call.
-pub struct Backup {
-    /// Each chunk, with its bytes unless they were all zero.
-    chunks: Vec<(Addresses, Option<Box<[u8]>>)>,
-}
-
-impl Backup {
-    /// # Safety
-    /// `ranges` must be writable whenever this is used, but for blocks that `allocations` sees freed.
-    pub unsafe fn new(ranges: &[Addresses], allocations: &Allocations) -> Self {
-        let copy = |chunk: Addresses| {
-            let now = Self::now(&chunk);
-            (chunk, (now != &ZEROS[..now.len()]).then(|| now.into()))
-        };
-        allocations.mark();
-        Self { chunks: ranges.iter().cloned().flat_map(chunks).map(copy).collect() }
-    }
-
-    fn now<'a>(chunk: &Addresses) -> &'a [u8] {
-        // SAFETY: the maker of the backup vouches for it.
-        unsafe { std::slice::from_raw_parts(chunk.start as _, chunk.len()) }
-    }
-
-    /// Puts the memory back, and frees the blocks that the call has attached to it. Returns false,
-    /// and changes nothing, if the call has freed something older, or let go of another's object.
-    pub fn restore(&self, allocations: &Allocations, task: &Task<'_>) -> bool {
-        let Some(added) = allocations.added() else { return false };
-        let all =
-            self.chunks.iter().map(|(at, it)| (at, it.as_deref().unwrap_or(&ZEROS[..at.len()])));
-        let changed = Vec::from_iter(all.filter(|&(at, before)| Self::now(at) != before));
-        let is_foreign =
-            |word| allocations.block_at(word).is_none() && !is_lent(word, task) && is_on_heap(word);
-        for &(at, before) in &changed {
-            let skipped = (at.start.wrapping_neg() % 8).min(at.len());
-            let [old, new] = [before, Self::now(at)].map(|it| it[skipped..].as_chunks().0);
-            if old
-                .iter()
-                .zip(new)
-                .any(|(old, new)| old != new && is_foreign(usize::from_ne_bytes(*old)))
-            {
-                return false;
-            }
-        }
-        let places = Vec::from_iter(changed.iter().map(|it| it.0.clone()));
-        // SAFETY: no block of the backup has been freed. Once the places are put back, they lead to
-        // none of the added blocks.
-        unsafe {
-            let reached = Reached::from(&places, allocations, Some(task), |it| added.contains(&it));
-            for (at, before) in changed {
-                before.as_ptr().copy_to_nonoverlapping(at.start as _, before.len());
-            }
-            allocations.free_all(reached.blocks.iter().map(|it| it.start));
-        }
-        true
-    }
-}
-
-fn chunks(run: Addresses) -> impl Iterator<Item = Addresses> {
-    run.clone().step_by(CHUNK_BYTES).map(move |at| at..run.end.min(at + CHUNK_BYTES))
-}
-
 struct Region {
     start: usize,
     copy: Vec<u8>,
@@ -156,6 +93,9 @@ impl Region {
     fn changes(&self) -> impl Iterator<Item = Range<usize>> {
         let written = self.tracked.as_ref().and_then(TrackedPages::all_suspects);
         let whole = written.is_none().then_some(0..self.copy.len());
+        let chunks = |run: Range<usize>| {
+            run.clone().step_by(CHUNK_BYTES).map(move |at| at..run.end.min(at + CHUNK_BYTES))
+        };
         let suspects = written.into_iter().flatten().chain(whole).flat_map(chunks);
         suspects.filter(|it| self.now()[it.clone()] != self.copy[it.clone()])
     }
@@ -182,7 +122,7 @@ impl Snapshot {
             return None;
         }
         // SAFETY: the caller vouches for them.
-        let reached = unsafe { Reached::from(variables, allocations, Some(task), |_| true) };
+        let reached = unsafe { Reached::from(variables, allocations, task, |_| true) };
         let region = |range: &Addresses| {
             // SAFETY: as above, or it is a block that is still allocated.
             let now = unsafe { std::slice::from_raw_parts(range.start as *const u8, range.len()) };
@@ -215,8 +155,7 @@ impl Snapshot {
         // SAFETY: the places lie within the regions, and no block of those has been freed. Once they
         // are put back, nothing points to the added blocks.
         unsafe {
-            let reached =
-                Reached::from(&places, &self.allocations, Some(task), |it| added.contains(&it));
+            let reached = Reached::from(&places, &self.allocations, task, |it| added.contains(&it));
             // Any other block is known to Fortran's run-time library, which is not put back.
             if reached.has_foreign || reached.blocks.len() != added.len() {
                 return false;
@@ -224,7 +163,7 @@ impl Snapshot {
             for (place, original) in places.iter().zip(originals) {
                 original.as_ptr().copy_to_nonoverlapping(place.start as _, original.len());
             }
-            self.allocations.free_all(added);
+            self.allocations.free_added();
         }
         true
     }

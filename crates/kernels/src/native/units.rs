@@ -1,7 +1,6 @@
 //! Asks an instance's copy of Fortran's run-time library which units are open.
 #![allow(unsafe_code)]
 
-use std::collections::BTreeSet;
 use std::ffi::c_int;
 use std::mem::transmute;
 use std::ops::Range;
@@ -11,17 +10,14 @@ use super::bundle::FORTRAN_RUNTIME;
 /// The units that are asked: those of `newunit`, and numbers that are not preconnected.
 const NUMBERS: [Range<c_int>; 3] = [-200..-9, 1..5, 7..10_000];
 
-/// The arguments of `inquire(unit, name=, share=, iostat=)`, as gfortran has laid them out since version 8.
+/// The arguments of `inquire(unit, share=, iostat=)`, as gfortran has laid them out since version 8.
 #[repr(C)]
 struct Inquiry {
     flags: u32,
     unit: c_int,
     _place_and_message: [usize; 4],
     status: *mut c_int,
-    _earlier: [usize; 23],
-    name: *mut u8,
-    name_bytes: usize,
-    _later: [usize; 16],
+    _others: [usize; 41],
     more_flags: u32,
     _more_others: [usize; 15],
     share_bytes: usize,
@@ -30,7 +26,6 @@ struct Inquiry {
 }
 
 const HAS_STATUS_AND_MORE_FLAGS: u32 = 1 << 5 | 1 << 31;
-const HAS_NAME: u32 = 1 << 22;
 const HAS_SHARE: u32 = 1 << 9;
 
 /// Whether the file of this name is a run-time library that takes an [`Inquiry`].
@@ -64,7 +59,7 @@ impl Units {
     }
 
     /// The numbers of those that are open.
-    pub fn open(&self) -> impl Iterator<Item = c_int> {
+    fn open(&self) -> impl Iterator<Item = c_int> {
         NUMBERS.into_iter().flatten().filter(|&unit| self.is_open(unit))
     }
 
@@ -79,20 +74,6 @@ impl Units {
         self.open().filter_map(position).collect()
     }
 
-    /// Whether two are open on files of one name.
-    pub fn have_one_file_twice(&self) -> bool {
-        let mut names = BTreeSet::new();
-        self.open().any(|unit| {
-            let mut name = [0; 4096];
-            let (at, bytes) = (name.as_mut_ptr(), name.len());
-            self.ask(unit, |it| {
-                (it.flags, it.name, it.name_bytes) = (it.flags | HAS_NAME, at, bytes)
-            });
-            // A scratch file has no name.
-            name[0] > b' ' && !names.insert(name)
-        })
-    }
-
     /// A read or a write of a string leaves a unit with a negative number and no file, at least in
     /// gfortran 12. Most questions about it are a fault. Only its `share` tells it from a file's.
     fn is_open(&self, unit: c_int) -> bool {
@@ -100,23 +81,19 @@ impl Units {
             // SAFETY: it takes any such number, and gives -1 for a unit that is not open.
             return unsafe { (self.descriptor)(&unit) } >= 0;
         }
-        let mut share = [0; 6];
-        let (at, bytes) = (share.as_mut_ptr(), share.len());
-        self.ask(unit, |it| (it.more_flags, it.share, it.share_bytes) = (HAS_SHARE, at, bytes));
-        matches!(&share, b"NODENY" | b"DENYNO")
-    }
-
-    fn ask(&self, unit: c_int, add_question: impl FnOnce(&mut Inquiry)) {
-        let mut status = 0;
+        let (mut share, mut status) = ([0; 6], 0);
         let mut inquiry = Inquiry {
             flags: HAS_STATUS_AND_MORE_FLAGS,
             unit,
             status: &raw mut status,
+            more_flags: HAS_SHARE,
+            share_bytes: share.len(),
+            share: share.as_mut_ptr(),
             // SAFETY: all its fields are numbers or raw pointers.
             ..unsafe { std::mem::zeroed() }
         };
-        add_question(&mut inquiry);
         // SAFETY: it uses only the arguments that the flags name.
         self.inquire.inspect(|inquire| unsafe { inquire(&mut inquiry) });
+        matches!(&share, b"NODENY" | b"DENYNO")
     }
 }
