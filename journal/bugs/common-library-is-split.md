@@ -15,3 +15,5 @@ That put the other library's calls in each kernel's record, so a job that an ear
 **What remains.** Libraries are loaded together only through their set-up calls. So one that has had none keeps to itself what its `stencil_init` sets, as an independent tester (a model) found. Any set-up call to it mends that.
 
 **Test.** `test_set_up_calls_reach_a_common_library` and the next in `python/tests/test_libraries_like_programs.py`.
+
+**Now open again.** This fix is [held back](fixes-held-back.md#sharing-a-common-library-and-a-call-in-every-partition), and its tests are expected failures.

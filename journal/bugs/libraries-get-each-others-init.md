@@ -17,3 +17,5 @@ The same tester found the values still swapped if they are in an allocated block
 **Cost.** A worker then runs those routines once more. While it compares, it holds up to four times the size of the variables that are not zero.
 
 **Test.** `test_each_gets_what_its_own_init_has_set` and `test_so_it_does_if_blocks_may_be_given_away` in `python/tests/test_libraries_with_a_common_one.py`.
+
+**Since then,** the change that caused this has been [held back](fixes-held-back.md#sharing-a-common-library-and-a-call-in-every-partition), which ends the bug.

@@ -22,3 +22,5 @@ Freeing what the variables lead to would free a block twice if a library had don
 So does all in a library that starts threads, and what `new` gives to one that links to an installed library and uses such classes as `std::string`.
 
 **Test.** `python/tests/test_tables_of_set_up_calls.py`, and `a_block_that_was_freed_unseen_is_left_to_its_next_owner` in `crates/kernels/src/native/sealed.rs`.
+
+**Since then,** the change that caused this has been [held back](fixes-held-back.md#sharing-a-common-library-and-a-call-in-every-partition), which ends the bug.

@@ -59,7 +59,7 @@ impl Units {
     }
 
     /// The numbers of those that are open.
-    pub fn open(&self) -> impl Iterator<Item = c_int> {
+    fn open(&self) -> impl Iterator<Item = c_int> {
         NUMBERS.into_iter().flatten().filter(|&unit| self.is_open(unit))
     }
 
