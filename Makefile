@@ -1,21 +1,15 @@
 STENCIL := target/release/stencil
-# The other scripts in these folders are older than the lints.
-LINTED_SCRIPTS := driver/rerun_repeats_a_later_scripts_job leader/brief_stalls_of_a_link_are_waited_out \
-	leader/cap_is_dropped_when_saves_fail leader/few_long_iterations_stay_on_slow_machines \
-	leader/forced_start_on_a_slow_network leader/harmful_moves_cost_a_short_job \
-	leader/notice_with_no_controller leader/relief_takes_over_three_seconds \
-	leader/resumed_leader_replaces_a_commit leader/starved_machine_sets_the_pace \
-	leader/unreadable_disk_holds_a_capped_job leader/wave_of_failures_stalls_a_calm_job \
-	leader/two_recalls_during_moves saved/mpi_export_needs_an_earlier_output
-PYTHON_SOURCES := python $(addprefix testing/known_issues/,test_known_issues.py answers costs operations refusals security $(LINTED_SCRIPTS:%=%.py)) \
-	testing/audit testing/faults/src crates/dashboard/tests examples bench docs/site
 
 # The versions that `import stencil` accepts.
 PYTHONS := 3.11 3.12 3.13 3.14
 OTHER_PYTHONS = $(filter-out $(shell python3 -c 'import sys; print("%d.%d" % sys.version_info[:2])'),$(PYTHONS))
 # $(call share,N) is one process for every N cores, and at least two.
 share = $(shell echo $$(($$(nproc) / $(1) > 2 ? $$(nproc) / $(1) : 2)))
-pytest = -m pytest -q --durations 5 --dist worksteal --numprocesses $(call share,$(1))
+# An expected failure passes whenever its bug hides, so only `test-known-issues` runs those.
+MARKS := not xfail
+pytest = -m pytest -q -m "$(MARKS)" --durations 5 --dist worksteal --numprocesses $(call share,$(1))
+# $(call run_files,N,ARGUMENTS) runs files of python/tests, each in a new process.
+run_files = python/tests/run_files.py --jobs $(call share,$(1)) $(2) -- -m "$(MARKS)"
 # Where PYTHONDONTWRITEBYTECODE is set, each process would otherwise compile the package again.
 BYTECODE := -m compileall -q python/stencil
 # Work that reads no clock gives way to the tests that do.
@@ -23,35 +17,29 @@ IDLE := nice -n 19
 # OpenBLAS starts a thread for each core. With this they sleep when idle. Otherwise they spin, and
 # importing NumPy costs ten times the CPU on 32 cores (journal/quick-ci.md).
 export OPENBLAS_THREAD_TIMEOUT := 4
-# Nothing in the first group reads a clock, so it may all run at once.
-FIRST := debug-build python wheel lint test-sim $(MORE_BUILDS)
-# Each group runs side by side, and fills the machine. More load would break the tests' time limits.
-GROUPS := "test-python lint-python $(MORE_BUSY_SUITES)" "test-rust" \
-	"$(MORE_WAITING_SUITES) test-planted test-dashboard test-python-faults test-wheel"
-FAILURES := target/failed-stages
-stages = $(MAKE) --no-print-directory --jobs $(call share,$(1)) --output-sync=recurse --keep-going
 
-.PHONY: system-tools faketime g++ gdb gfortran strace network-tools mpi ncdump chromium toolchain room \
-	debug-build python other-pythons wheel docs audit clean demo formats fuzz lint lint-python \
-	test test-quick test-wheel test-rust test-sim \
-	test-planted test-known-issues test-root test-as-user test-slurm test-python test-python-faults test-other-pythons test-dashboard
+.PHONY: system-tools faketime g++ gdb gfortran strace network-tools mpi ncdump chromium slurm toolchain room \
+	venv debug-build python other-pythons wheel docs audit clean demo formats fuzz \
+	check check-format check-cycles check-listings check-documents lint lint-python \
+	test test-nightly test-quick test-wheel test-rust test-sim test-planted test-known-issues test-fixed-issues \
+	test-root test-as-user test-slurm test-python test-python-faults test-other-pythons test-dashboard
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
 demo: toolchain
 	cargo build --release --locked -p stencil-cli
 	$(STENCIL) bench ocean --grid 16x12 --steps $$((8 * $$(nproc))) --checkpoint-every 2 --check
 
-# Builds once, and then runs each group of suites. `.ci/run` adds those that need root.
-# The debug build takes several gigabytes, so it is deleted after a pass, unless KEEP_BUILD is set.
+# Checks, builds and runs the suites, in the order that testing/stages.mk gives. `.ci/run` adds those that
+# need root. The debug build takes several gigabytes, so it is deleted after a pass, unless KEEP_BUILD is set.
 test: room
-	@mkdir -p target && : >$(FAILURES)
-	@$(MAKE) --no-print-directory timed-system-tools
-	@+code=0; $(call stages,5) $(FIRST:%=timed-%) || code=1; \
-	grep -qxE 'debug-build|python' $(FAILURES) || for group in $(GROUPS); do \
-		$(call stages,8) $$(printf 'timed-%s ' $$group) BUILT="system-tools $(FIRST)" || code=1; \
-	done; \
-	[ $$code = 0 ] || echo "== Failed stages:" $$(cat $(FAILURES)); exit $$code
-	$(if $(KEEP_BUILD),,cargo clean --profile dev && rm -rf target/lint target/maturin target/wheel target/python3.* python/stencil/*.so)
+	@$(MAKE) --no-print-directory stages-of-test
+	$(if $(KEEP_BUILD),,cargo clean --profile dev && rm -rf target/lint target/listings target/maturin target/wheel python/stencil/*.so)
+
+# What `.ci/run` leaves out. It needs root.
+test-nightly: room
+	@$(MAKE) --no-print-directory stages-of-nightly
+
+include testing/stages.mk
 
 # Tests that fill the disk hang, since a cluster waits for room to save.
 ROOM_GB := 25
@@ -60,13 +48,6 @@ room:
 		free=$$(df --output=avail -BG "$$folder" | tr -dc 0-9); \
 		[ $$free -ge $(ROOM_GB) ] || { echo "The tests need $(ROOM_GB) GB of disk, and $$folder has $$free free"; exit 1; }; \
 	done
-
-# Makes one target, and says how long that took. Empty MAKEFLAGS keep Cargo from sharing make's jobs.
-timed-%:
-	@began=$$(date +%s); \
-	if MAKEFLAGS= $(MAKE) --no-print-directory $(BUILT:%=--old-file=%) $*; then verdict=passed; \
-	else verdict=FAILED; echo $* >>$(FAILURES); fi; \
-	echo "== $* $$verdict in $$(($$(date +%s) - began)) s"; [ $$verdict = passed ]
 
 # Unit tests, the simulator's scenarios, and jobs on small real clusters. It needs only Rust.
 test-quick: toolchain
@@ -81,14 +62,29 @@ audit: toolchain
 clean:
 	rm -rf target dist .venv .mypy_cache .pytest_cache .ruff_cache python/stencil/*.so
 
-lint: toolchain
-	cargo fmt --all --check
-	$(IDLE) cargo clippy --target-dir target/lint --workspace --all-targets --all-features --locked -- -D warnings
+# The checks that most often fail, and take least time.
+check: check-format lint-python check-cycles check-listings lint check-documents
 
-lint-python: .venv/ready
-	.venv/bin/ruff format --check $(PYTHON_SOURCES)
-	.venv/bin/ruff check $(PYTHON_SOURCES)
-	.venv/bin/mypy
+check-format: toolchain
+	cargo fmt --all --check
+
+check-cycles: venv
+	.venv/bin/pytest -q --noconftest python/tests/test_import_cycles.py
+
+# With a folder of its own, it does not wait for the debug build's lock.
+check-listings: toolchain
+	cargo test --quiet --target-dir target/listings --locked -p stencil-formats --test listings
+
+check-documents: python
+	.venv/bin/python $(call run_files,2,python/tests/test_documents.py)
+
+lint: check-format
+	$(IDLE) cargo clippy --quiet --target-dir target/lint --workspace --all-targets --all-features --locked -- -D warnings
+
+lint-python: venv
+	@code=0; for check in "ruff format --check" "ruff check" mypy; do \
+		echo .venv/bin/$$check; .venv/bin/$$check || code=1; \
+	done; exit $$code
 
 # Run it after changing a type that is sent or stored. The versions follow from what it writes.
 formats: toolchain
@@ -101,7 +97,7 @@ test-sim: debug-build
 	$(IDLE) testing/rust-tests.sh --test=sim
 
 test-python: python gdb mpi ncdump strace
-	.venv/bin/python $(call pytest,2)
+	.venv/bin/python $(call run_files,1,--first test_documents)
 
 test-python-faults: python debug-build
 	STENCIL_PYTHON="$(CURDIR)/.venv/bin/python" STENCIL_FAULT_LOAD='--python-workers 2 --long-workers 3' \
@@ -110,13 +106,13 @@ test-python-faults: python debug-build
 # Runs the tests of capture, state and loops under each other version, since they look inside
 # Python's objects. `make test-python3.14` takes one. The package's compiled half serves them all.
 test-other-pythons: python
-	$(MAKE) --no-print-directory --jobs --output-sync=target --keep-going --old-file=python $(OTHER_PYTHONS:%=test-python%)
+	$(MAKE) --no-print-directory --jobs --keep-going --old-file=python $(OTHER_PYTHONS:%=test-python%)
 
 VERSION_TESTS := branches builtins caches capture captured_objects contract effects f2py generated_blocks generated_captures guards \
 	installed jit open_files ordinary_files package_cases repeat rerun_data reruns restart settings sharing shipping syntax versions withheld
 test-python3.%: python target/python3.%/ready
 	target/python3.$*/venv/bin/python $(BYTECODE)
-	target/python3.$*/venv/bin/python $(call pytest,6) $(VERSION_TESTS:%=python/tests/test_%.py)
+	target/python3.$*/venv/bin/python $(call run_files,3,$(VERSION_TESTS:%=python/tests/test_%.py))
 
 other-pythons:
 	$(MAKE) --no-print-directory --jobs $(OTHER_PYTHONS:%=target/python%/ready)
@@ -129,7 +125,7 @@ target/python3.%/ready: pyproject.toml
 	echo "$(CURDIR)/python" > $(@D)/venv/lib/python3.$*/site-packages/stencil.pth
 	touch $@
 
-test-dashboard: debug-build chromium .venv/ready
+test-dashboard: debug-build chromium venv
 	.venv/bin/pytest -q crates/dashboard/tests
 
 # Builds dist/*.whl, which needs no Rust and runs on any Linux with glibc 2.28 or later.
@@ -139,7 +135,7 @@ wheel: toolchain target/wheel/tools/ready
 	rm -f dist/*.whl
 	. target/wheel/tools/bin/activate && \
 		CARGO_TARGET_DIR=target/wheel CARGO_PROFILE_RELEASE_DEBUG=false \
-		$(IDLE) maturin build --release --locked --zig --compatibility manylinux_2_28 --out dist -- \
+		$(IDLE) maturin build --quiet --release --locked --zig --compatibility manylinux_2_28 --out dist -- \
 		-C link-arg="$$(cc -print-file-name=libgcc_s.so.1)"
 
 target/wheel/tools/ready: pyproject.toml
@@ -148,7 +144,7 @@ target/wheel/tools/ready: pyproject.toml
 	$(@D)/bin/pip install -q --group wheel
 	touch $@
 
-test-wheel: wheel .venv/ready g++
+test-wheel: wheel venv g++
 	.venv/bin/pytest -q python/wheel_tests
 
 # Builds the site in target/site. That runs the tutorial, so it needs the package.
@@ -160,8 +156,10 @@ debug-build: toolchain
 	cargo test --workspace --locked --no-run --quiet
 
 # Installs the package in .venv, so that edits to its Python half need no rebuild.
-python: toolchain gfortran .venv/ready
-	. .venv/bin/activate && maturin develop --locked && python $(BYTECODE)
+python: toolchain gfortran venv
+	. .venv/bin/activate && maturin develop --quiet --locked && python $(BYTECODE)
+
+venv: .venv/ready
 
 .venv/ready: pyproject.toml
 	python3 -m venv .venv
@@ -169,7 +167,7 @@ python: toolchain gfortran .venv/ready
 	.venv/bin/pip install -q --group dev
 	touch $@
 
-system-tools: toolchain network-tools gfortran g++ gdb faketime strace mpi ncdump chromium
+system-tools: toolchain network-tools gfortran g++ gdb faketime strace mpi ncdump chromium $(MORE_TOOLS)
 
 # The fault tests cut networks with these. Without them, those tests are skipped with a warning.
 network-tools:
@@ -194,6 +192,10 @@ chromium:
 	@command -v chromium >/dev/null || command -v chromium-browser >/dev/null || \
 		{ apt-get update -q && apt-get install -qy chromium; } || { echo "Install Chromium first"; exit 1; }
 
+slurm:
+	@PATH="$$PATH:/usr/sbin"; { command -v slurmctld && command -v slurmd && command -v munged && command -v sbatch; } >/dev/null || \
+		{ apt-get update -q && apt-get install -qy slurmctld slurmd slurm-client munge; } || { echo "Install Slurm first"; exit 1; }
+
 # Needs a nightly toolchain and cargo-fuzz. `test` runs the same targets on fewer inputs.
 fuzz: toolchain
 	testing/fuzz/run.sh 600
@@ -203,8 +205,15 @@ test-planted: debug-build
 	$(IDLE) testing/sim/planted-bugs.sh
 
 # Shows each open bug, and expects it to fail. It needs root.
-test-known-issues: python debug-build network-tools faketime
-	.venv/bin/python $(call pytest,3) -rfEs testing/known_issues
+test-known-issues: MARKS := xfail
+test-known-issues: python debug-build network-tools faketime gdb mpi ncdump strace
+	code=0; for suite in python/tests python/root_tests testing/known_issues; do \
+		.venv/bin/python $(call pytest,3) -rfEs $$suite || code=1; \
+	done; exit $$code
+
+# The scripts of that folder whose bugs are fixed. It needs root.
+test-fixed-issues: python network-tools faketime
+	.venv/bin/python $(call pytest,3) testing/known_issues
 
 # Acts as a second account, so it needs root.
 test-root: python
@@ -215,10 +224,10 @@ USER_TESTS := $(addprefix mpi_,jobs processes resumes) modes_of_files netcdf_out
 test-as-user: python gdb mpi ncdump strace
 	home=$$(mktemp -d) && trap 'rm -rf "$$home"' EXIT && chown 65534 "$$home" && \
 	HOME=$$home TMPDIR=$$home XDG_CACHE_HOME=$$home/.cache testing/as-account.sh 65534 $(CURDIR)/.venv/bin/python \
-		$(call pytest,8) -p no:cacheprovider $(USER_TESTS:%=python/tests/test_%.py)
+		$(call run_files,6,$(USER_TESTS:%=python/tests/test_%.py))
 
 # Needs root, and installs Debian's Slurm. So it is not part of `test`.
-test-slurm: python
+test-slurm: python slurm
 	deploy/slurm/test.sh .venv
 
 toolchain:

@@ -12,8 +12,8 @@ venv=$(realpath "$1") chosen_tests=("${@:2}")
 STENCIL=$venv/bin/stencil STENCIL_PYTHON=$venv/bin/python
 script=$(realpath "$(dirname "$0")/stencil.sbatch")
 if ! command -v slurmctld slurmd munged sbatch | awk 'END { exit NR != 4 }'; then
-    apt-get update -qq
-    DEBIAN_FRONTEND=noninteractive apt-get install -y -qq slurmctld slurmd slurm-client munge
+    echo "Install Slurm and MUNGE first, as \`make slurm\` does"
+    exit 1
 fi
 
 export STENCIL STENCIL_PYTHON STENCIL_CONFIG=''

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import itertools
+import math
+import os
 import time
 import warnings
 from collections.abc import Iterator
@@ -55,12 +57,18 @@ class _Pacer:
         self._job = job
         self._start_s, self._first = time.monotonic(), job.iteration
         self._next_step, self._next_s = 0, 0.0
+        # Off by default: points then fall on the same steps in every run, which tests need, but their
+        # cost and the time between them are unbounded (journal/quick-ci.md).
+        self._is_by_step = os.environ.get("STENCIL_POINTS_BY_STEP") == "1"
 
     def is_due(self, step: int) -> bool:
         is_checked = self._job._recorder is not None
         return is_checked or step >= self._next_step or time.monotonic() >= self._next_s
 
     def on_point(self, step: int, began_s: float, waited_s: float) -> None:
+        if self._is_by_step:
+            self._next_step, self._next_s = step + 1 + step // 8, math.inf
+            return
         now_s = time.monotonic()
         worked_s = now_s - began_s - waited_s
         period_s = max(_PERIOD_S, worked_s / _COST_SHARE, waited_s / _WAIT_SHARE)

@@ -13,6 +13,16 @@ from stencil._state import buffers
 for name in [name for name in os.environ if name.startswith("STENCIL_")]:
     del os.environ[name]
 os.environ["STENCIL_CONFIG"] = ""
+os.environ["STENCIL_POINTS_BY_STEP"] = "1"
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--part", default="1/1", help="K/N runs every Nth test, from the Kth")
+
+
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    number, count = map(int, config.getoption("part", "1/1").split("/"))
+    items[:] = items[number - 1 :: count]
 
 
 @pytest.fixture(autouse=True)
@@ -55,8 +65,9 @@ def tmp_path(tmp_path):
 
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
-    """A cluster that no test harms."""
-    with Cluster(tmp_path_factory.mktemp("cluster"), machines=3, cores=2) as cluster:
+    """A cluster that no test harms, so its machines are silent only when the host is busy."""
+    folder = tmp_path_factory.mktemp("cluster")
+    with Cluster(folder, machines=3, cores=2, options=["--failure-timeout", "30s"]) as cluster:
         yield cluster
     drop_large_files(cluster.folder)
 

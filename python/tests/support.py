@@ -69,8 +69,8 @@ def is_running(pid):
 
 
 class Cluster:
-    def __init__(self, folder, machines, cores):
-        self.folder, self.size = folder, ["--machines", machines, "--cores", cores]
+    def __init__(self, folder, machines, cores, options=()):
+        self.folder, self.size = folder, ["--machines", machines, "--cores", cores, *options]
 
     def __enter__(self):
         self.run("up", *self.size)
