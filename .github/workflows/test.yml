@@ -27,7 +27,7 @@ jobs:
     strategy:
       fail-fast: false
       matrix:
-        target: [lint, lint-python, test-rust, test-python, test-other-pythons, test-python-faults, test-known-issues, test-root, test-dashboard, test-planted, test-wheel, test-slurm, demo]
+        target: [check, test-rust, test-python, test-python-faults, test-fixed-issues, test-root, test-dashboard, test-planted, test-wheel, test-slurm, demo]
     steps:
       - uses: actions/checkout@v4
       - run: apt-get update -q && apt-get install -qy python3-dev python3-venv

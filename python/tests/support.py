@@ -92,6 +92,12 @@ class Cluster:
     def job(self, name):
         return next((job for job in reversed(self.status()["jobs"]) if job["name"] == name), {})
 
+    def cancel_all(self) -> None:
+        """A job may end meanwhile, so a refusal is no error."""
+        over = ("finished", "cancelled")
+        for name in {job["name"] for job in self.status()["jobs"] if job["state"] not in over}:
+            start("cancel", name, "--cluster", self.folder).communicate()
+
     def events(self, name, kind):
         events = map(json.loads, self.run("events", name, "--json")[0].splitlines())
         return [event for event in events if event["event"] == kind]

@@ -18,7 +18,6 @@ from numpy.random import normal
 from scipy.interpolate import CubicSpline
 from scipy.spatial import KDTree
 from scipy.stats import norm
-from support import start
 from test_restart import abandon
 
 import stencil
@@ -35,8 +34,7 @@ def add(u, amount):
 def free_the_workers(cluster):
     """Jobs that a test has abandoned would hold up the next."""
     yield
-    for name in {job["name"] for job in cluster.status()["jobs"]}:
-        start("cancel", name, "--cluster", cluster.folder).communicate()
+    cluster.cancel_all()
 
 
 def in_a_copied_distribution():

@@ -27,8 +27,7 @@ def add(u, amount):
 def free_the_workers(cluster):
     """Jobs that a test has abandoned would hold up the next."""
     yield
-    for name in {job["name"] for job in cluster.status()["jobs"]}:
-        start("cancel", name, "--cluster", cluster.folder).communicate()
+    cluster.cancel_all()
 
 
 def export(cluster, name, folder):
