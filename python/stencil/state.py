@@ -57,8 +57,8 @@ class _Pacer:
         self._job = job
         self._start_s, self._first = time.monotonic(), job.iteration
         self._next_step, self._next_s = 0, 0.0
-        # Off by default: points then fall on the same steps in every run, which tests need, but their
-        # cost and the time between them are unbounded (journal/quick-ci.md).
+        # For tests: points fall on the same steps in every run. It is off by default, since nothing
+        # then bounds their cost or the time between them (journal/quick-ci.md).
         self._is_by_step = os.environ.get("STENCIL_POINTS_BY_STEP") == "1"
 
     def is_due(self, step: int) -> bool:

@@ -25,7 +25,7 @@ from typing import NamedTuple
 HERE = Path(__file__).parent
 DURATIONS = HERE / "durations.toml"
 # A part takes about this long at most, and a file that is not listed is taken to.
-PART_S = 90
+PART_S = 300
 # A test may leave a job open, which sets the exit code of its process. With one xdist worker the
 # code is pytest's own, and a crash is reported with its test's name. Other plugins import too much.
 PYTEST = "-m pytest -q -rfE -n 1 --disable-plugin-autoload -p xdist -p timeout -p no:cacheprovider"
