@@ -78,3 +78,40 @@ were exports and the clusters of single tests. Files over 1 MiB are now deleted 
 ends, and `make test` refuses to start without room. pytest's own `tmp_path_retention_policy` was not used: it
 gives a later test the same path, and a shared cluster remembers paths.
 After the next whole run, pytest's folders held 181 MB, and the clone with its builds 13 GB.
+
+## A second attempt: 40 minutes, and one failure a run
+
+The suites grew, and `.ci/run` took 2,380 s: 1,146 for the Python tests beside the other Pythons, 436 for Rust,
+and the rest for the builds and the last group. Its last two runs each failed for one test. The aim was 20 minutes,
+and no failure by luck. The host was shared, so the figures below are from six of its cores.
+
+| Change | Why | What it gains by itself |
+|---|---|---|
+| The other Pythons run in `make test-nightly` | They took half of the machine from the Python tests | An estimated 166 CPU-minutes, and room for 26 processes instead of 16 |
+| So do the expected failures | One passes whenever a race hides its bug, and a strict one then fails the run | About 140 tests cannot fail it. The known issues' stage took 214 s |
+| A new process and shared cluster for each file | Work stealing changed which tests shared a process. Earlier runs failed on another file's open stream, objects and memory | The order is the same in every run. It costs about 200 more starts of pytest and a cluster |
+| The longest files begin first | A file's length is known from `durations.toml` | Not measured. No part takes over 300 s, where the longest file takes 690 |
+| Restart points are spaced by steps | An export fell at a point or beyond one as the clock decided, and those are different code | No time. No test had to change |
+| The shared cluster's failure timeout is 30 s | A starved process would count as lost | No time: eleven tests took 42 s with it and 35 s without, side by side |
+| The waiting suites run beside the Python tests, on six CPUs of their own | They had a group to themselves | That group's time. Slurm's 45 tests pass on six CPUs in 215 s, and use 65% of them |
+| The simulator and the planted bugs fill the Python tests' idle time | They read no clock | Not measured |
+| A fixture cancels only jobs that have not ended | It cancelled every job that the shared cluster had ever had, after each test | It took 634 of one file's 870 s |
+
+The whole Python suite then ran with eleven processes on six cores, which is nearly twice CI's load. It took 45 minutes and 267 CPU-minutes,
+and its longest test 170 s of the 300 allowed. The one failure was the race in set-up calls that had failed the last CI run: a real bug.
+`durations.toml` began as that run's times multiplied by 0.6, which gives the total of CI's last run.
+
+**The estimate is 24 minutes:** 4.5 for the builds, 12 for the Python tests and 7 for Rust.
+
+**Wrong guess: that some large waste was left.** In seven minutes of samples, the interpreter took 39% of the CPU, the kernel 25%, Stencil's compiled half 19%,
+and compilers 3%. So optimising the Rust would save under a fifth, and lose its assertions. A `stencil` command starts in 0.04 s, and a cluster in 0.5 s.
+A shared cluster takes about 17% of a core even in files that seldom use it, most of that in its controllers.
+
+**Not done.**
+
+- The Rust programs that read no clock take 170 CPU-seconds in all, so moving them gains under a minute.
+- Those that do read it take nearly seven minutes, in turn. Running them beside the rest is the only way to 20 minutes, and is what failed above.
+  On CPUs of their own they would still share the disk with the Python tests' syncs. Try it on a quiet host.
+- Forking each test would be cheaper than a new process, but a file's tests share fixtures and threads.
+- A point at every step would be simpler, but then no long loop would be exported beyond its point. Loops of under nine steps now never are, unless their test chooses the steps.
+  The default spacing runs in `test_spacing_of_points.py`, with a supplied clock, and in the suites of Slurm, faults and known issues.
