@@ -14,7 +14,6 @@ from stencil._capture.platform import compares_machines
 from stencil._capture.settings import is_secret
 from stencil._driver import venue
 from stencil._libraries import compiling, levels, linking
-from stencil._libraries.setup_calls import Identity
 from stencil._native import Setup
 from stencil._shipping.first_driver import FirstDriver
 from stencil.errors import BadInput
@@ -39,10 +38,11 @@ class NativeKernel:
         return f"<native kernel {self.name}>"
 
     @property
-    def _library(self) -> Identity:
+    def _library(self) -> tuple[bytes, str]:
+        """Its library's code and real path. Equal files have their own variables."""
         # A saved state may hold a kernel that another driver loaded from another folder.
         known = _origins.get(hash(self.code), [self.origin])
-        return Identity(self.code, self.origin if self.origin in known else known[0])
+        return self.code, self.origin if self.origin in known else known[0]
 
     def _declare(
         self, job: _native.Job, launch: _native.Launch, setups: Sequence[Setup], is_setup: bool

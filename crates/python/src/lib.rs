@@ -50,7 +50,6 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(partition::partition_graph, module)?)?;
     module.add_function(wrap_pyfunction!(platform::pack_library, module)?)?;
     module.add_function(wrap_pyfunction!(platform::library_facts, module)?)?;
-    module.add_function(wrap_pyfunction!(platform::library_files, module)?)?;
     module.add_function(wrap_pyfunction!(platform::instruction_levels, module)?)?;
     module.add_function(wrap_pyfunction!(platform::checksum, module)?)?;
     module.add_function(wrap_pyfunction!(platform::sample_maths, module)?)?;

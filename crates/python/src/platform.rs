@@ -38,11 +38,6 @@ pub fn library_facts(code: &[u8]) -> BTreeMap<String, String> {
 }
 
 #[pyfunction]
-pub fn library_files(code: &[u8]) -> (Vec<u8>, Vec<(String, Vec<u8>)>) {
-    Bundle::files_of(code)
-}
-
-#[pyfunction]
 pub fn instruction_levels() -> Vec<&'static str> {
     stencil_kernels::instruction_levels()
 }

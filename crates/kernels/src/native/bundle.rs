@@ -54,12 +54,6 @@ impl Bundle {
         platform.of_processor().map(|(name, value)| (name, format!("{value:x}"))).collect()
     }
 
-    /// The baseline's build of the kernels in `code`, and the other libraries that travel with it.
-    pub fn files_of(code: &[u8]) -> (Vec<u8>, Vec<(String, Vec<u8>)>) {
-        let mut files = Self::decode(code).map(|it| it.files).unwrap_or_default().into_iter();
-        (files.next().unwrap_or_default().1, files.filter(|it| !is_level(&it.0)).collect())
-    }
-
     /// Keeps only the widest build of the kernels that this machine runs.
     pub(super) fn for_this_machine(mut self) -> Self {
         let runnable = instruction_levels();

@@ -15,7 +15,6 @@ use stencil_model::{
 };
 
 use super::guard::Loan;
-use super::watched::with_first_word_watched;
 use super::{canaries, leftovers, reads, stops};
 use crate::signature::AXES_MAX;
 use crate::signature::{Argument, Signature, readers};
@@ -118,28 +117,12 @@ const TABLE: Table = Table {
 
 /// Runs one task.
 pub fn call(entry: Entry, signature: &Signature, task: &mut Task<'_>) -> Result<(), KernelError> {
-    enter(entry, &mut begin(signature, task))
-}
-
-/// Like [`call`], and returns whether the kernel may have read the number of its partition.
-pub fn call_watching_partition(
-    entry: Entry,
-    signature: &Signature,
-    task: &mut Task<'_>,
-) -> Result<bool, KernelError> {
-    let (outcome, was_read) =
-        with_first_word_watched(begin(signature, task), |it| enter(entry, it));
-    outcome.map(|()| was_read)
-}
-
-#[inline]
-fn begin<'a, 'b>(signature: &'a Signature, task: &'a mut Task<'b>) -> Call<'a, 'b> {
     let (partition, iteration) = (task.partition.0.into(), task.iteration.0 as i64);
     let coast = if task.reductions.is_empty() { None } else { Coast::of(task) };
     SHAPES.with_borrow_mut(Vec::clear);
     let (generators, made) = Default::default();
     signature.written().for_each(|index| canaries::plant(task, index));
-    Call {
+    let mut call = Call {
         partition,
         iteration,
         first: 0,
@@ -153,15 +136,12 @@ fn begin<'a, 'b>(signature: &'a Signature, task: &'a mut Task<'b>) -> Call<'a, '
         shape_of_terms: Default::default(),
         label: None,
         is_trial: IS_TRIAL.get(),
-    }
-}
-
-fn enter(entry: Entry, call: &mut Call<'_, '_>) -> Result<(), KernelError> {
+    };
     // SAFETY: the library was built for this version of the interface. The rest is up to its author.
     // On Linux, `catch_unwind` keeps no state that a jump over it would lose.
     let kernel = || unsafe {
         leftovers::clear_stack();
-        entry(call)
+        entry(&mut call)
     };
     // SAFETY: as above.
     let run = || unsafe { stops::catch(|| catch_unwind(AssertUnwindSafe(kernel))) };
@@ -172,7 +152,7 @@ fn enter(entry: Entry, call: &mut Call<'_, '_>) -> Result<(), KernelError> {
             .into());
     }
     match outcome? {
-        Ok(OK) => call.signature.written().try_for_each(|index| canaries::check(call.task, index)),
+        Ok(OK) => signature.written().try_for_each(|index| canaries::check(call.task, index)),
         Ok(code) => Err(format!("it returned {code} instead of STENCIL_OK").into()),
         Err(why) => Err(*why.downcast::<KernelError>().unwrap_or_else(|bug| resume_unwind(bug))),
     }

@@ -17,7 +17,6 @@ use super::context::Environment;
 use super::first_reads::FirstReads;
 use super::instance::{Function, Image, Instance, Voice};
 use super::setup::{Progress, Setups};
-use super::sibling::Sibling;
 use super::statics::Statics;
 use super::trial::Trials;
 use super::twin::{self, Check, Verdict};
@@ -99,34 +98,22 @@ impl Library {
     pub(crate) fn load(
         code: &[u8],
         environment: Environment,
-        siblings: &[(Sibling, &[u8], Environment)],
         role: Role,
     ) -> Result<Self, KernelError> {
-        let mut bundles = vec![(None, Bundle::decode(code)?.for_this_machine(), environment)];
-        for (sibling, code, environment) in siblings {
-            bundles.push((Some(sibling), Bundle::decode(code)?.for_this_machine(), *environment));
-        }
-        let mut can_hide = false;
+        let mut bundle = Bundle::decode(code)?.for_this_machine();
         // A first load shows where the files are that were too large to ship. A second copies them too.
         loop {
-            let mut image = Image::new(role == Role::Serial);
-            for (sibling, bundle, environment) in &bundles {
-                image.add(sibling.cloned(), bundle, *environment)?;
-                can_hide |= imports(&bundle.parse()?).iter().any(|it| leftovers::are_kept_by(it));
-            }
+            let image = Image::new(&bundle, environment, role == Role::Serial)?;
+            let can_hide = imports(&bundle.parse()?).iter().any(|it| leftovers::are_kept_by(it));
             let (kept, idle, auditors, trials) = Default::default();
             let is_bound_to_threads = image.has_thread_locals();
             let library =
                 Self { image, role, is_bound_to_threads, can_hide, kept, idle, auditors, trials };
             let first = library.another(false)?;
-            let mut has_grown = false;
-            for (_, bundle, _) in &mut bundles {
-                if let Some(drivers) = bundle.platform.take() {
-                    Image::platform(bundle)?.check_against(&drivers)?;
-                }
-                has_grown |= Image::complete(bundle)?;
+            if let Some(drivers) = bundle.platform.take() {
+                library.image.platform().check_against(&drivers)?;
             }
-            if !has_grown {
+            if !Image::complete(&mut bundle)? {
                 library.idle.lock().push(first);
                 return Ok(library);
             }
@@ -143,7 +130,7 @@ impl Library {
         self.release_kept();
         let idle = self.idle.lock().pop();
         let pooled = idle.map_or_else(|| self.another(false), Ok)?;
-        let function = pooled.instance.find(None, name);
+        let function = pooled.instance.find(name);
         let setups = Setups::find(setups, is_setup, &pooled.instance, environment, self.role);
         self.idle.lock().push(pooled);
         let (function, setups) = (function?, setups?);
@@ -163,12 +150,15 @@ impl Library {
         let has_no_data = task.stored().next().is_none() && task.halos.is_empty();
         // `stencil run --check` compares every task, and so needs no audits.
         let is_checked = matches!(self.role, Role::Serial | Role::Isolated);
-        if !kernel.is_setup {
-            pooled.progress.settle();
-        }
         let outcome = match kernel.is_setup {
-            true if !has_caught_up => Ok(()),
-            true => self.repeat_set_up(kernel, &mut pooled, task),
+            true if has_caught_up && pooled.progress.has_set_variables() => Ok(()),
+            true => {
+                if has_caught_up {
+                    kernel.run(&mut pooled.instance, task)?;
+                }
+                kernel.setups.note_launch(&pooled.instance, task);
+                Ok(())
+            }
             false if has_no_data && task.reductions.is_empty() => {
                 let before = pooled.instance.hash_memory(task);
                 kernel.run(&mut pooled.instance, task)?;
@@ -206,16 +196,6 @@ impl Library {
             let idle = std::mem::take(&mut *self.idle.lock());
             drop(idle);
         }
-    }
-
-    /// Runs another partition's task of the set-up call that `pooled` made last.
-    fn repeat_set_up(
-        &self,
-        kernel: &Callable,
-        Pooled { instance, progress, .. }: &mut Pooled,
-        task: &Task<'_>,
-    ) -> Result<(), KernelError> {
-        kernel.setups.repeat(&self.image, instance, progress, task)
     }
 
     fn run_and_audit(

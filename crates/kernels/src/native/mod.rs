@@ -4,7 +4,6 @@
 //! be used as scratch space. [Audits](audit) find kernels that use them for anything more.
 
 mod allocations;
-mod apart;
 mod audit;
 mod bundle;
 mod calls;
@@ -13,7 +12,6 @@ mod clashes;
 mod context;
 pub(crate) mod elf;
 mod first_reads;
-mod fortran_options;
 mod generators;
 mod guard;
 mod instance;
@@ -29,18 +27,15 @@ mod printing;
 mod reads;
 mod redirect;
 mod restorable;
-mod sealed;
 mod search;
 mod setup;
 mod shim;
-mod sibling;
 mod statics;
 mod stops;
 mod trial;
 mod turns;
 mod twin;
 mod units;
-mod watched;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
@@ -52,7 +47,6 @@ use stencil_model::{
     Buffer, CodeHash, FieldId, Kernel, KernelError, KernelSpec, Schema, Task, run_and_flood,
 };
 
-use self::apart::Apart;
 pub use self::bundle::Bundle;
 pub use self::context::DriverContext;
 use self::context::Environment;
@@ -62,7 +56,6 @@ pub use self::level::instruction_levels;
 use self::library::Library;
 pub use self::setup::SetupCall;
 use self::setup::Setups;
-use self::sibling::Sibling;
 use crate::{Role, Signature, arena};
 
 /// Encoded, it is the [`KernelSpec::config`] of a native kernel.
@@ -85,12 +78,9 @@ impl NativeConfig {
     }
 }
 
-/// A library's code, and the others that are loaded with it.
-type CodeKey = (CodeHash, Vec<Sibling>);
-
 /// The libraries of one job. They are unloaded when this and their kernels have been dropped.
-#[derive(Clone, Default)]
-pub(crate) struct Libraries(Arc<Mutex<BTreeMap<CodeKey, Arc<Library>>>>);
+#[derive(Default)]
+pub(crate) struct Libraries(Arc<Mutex<BTreeMap<CodeHash, Arc<Library>>>>);
 
 impl Libraries {
     pub fn changed_variables(&self) -> Vec<String> {
@@ -116,61 +106,27 @@ impl Libraries {
     ) -> Result<NativeKernel, KernelError> {
         let mut config: NativeConfig =
             postcard::from_bytes(&spec.config).map_err(|_| "its config is damaged")?;
+        let mut first =
+            DriverContext::first_for(hash, schema).unwrap_or_else(|| config.context.clone());
         let earlier = config.setups.iter_mut().filter_map(|call| call.context.as_mut());
-        earlier.chain([&mut config.context]).try_for_each(DriverContext::reveal_secrets)?;
-        let shipped = |hash| {
-            let mut first = DriverContext::first_for(hash, schema);
-            first.iter_mut().try_for_each(DriverContext::reveal_secrets)?;
-            let code = schema.code.get(&hash).ok_or("its code was not shipped")?;
-            let first = first.unwrap_or_else(|| config.context.clone());
-            Ok::<_, KernelError>((code, Environment::new(first, role)))
-        };
-        let mut siblings = Vec::<(Sibling, _, _)>::new();
-        for sibling in config.setups.iter().filter_map(SetupCall::sibling) {
-            if siblings.iter().all(|(known, ..)| *known != sibling) {
-                let (code, first) = shipped(sibling.code)?;
-                siblings.push((sibling, &code[..], first));
-            }
-        }
-        let (code, first) = shipped(hash)?;
-        let environment = Environment::new(config.context.clone(), role);
-        // With more, it would lose the calls of a library that has no part in the conflict.
-        let apart = (siblings.len() == 1).then(|| {
-            let (all, code, name, mut own) =
-                (self.clone(), code.clone(), spec.name.clone(), config.clone());
-            own.setups.retain(|call| call.sibling().is_none());
-            Apart::new(move || {
-                let library = all.library((hash, &code, first), &[], role)?;
-                Ok((library.clone(), library.find(&name, own.clone(), environment)?))
-            })
-        });
-        let (library, callable) = match (self.library((hash, code, first), &siblings, role), &apart)
-        {
-            (Err(why), Some(apart)) if apart::is_conflict(&why) => apart.load()?,
-            (library, _) => {
-                let library = library?;
-                (library.clone(), library.find(&spec.name, config, environment)?)
+        earlier
+            .chain([&mut first, &mut config.context])
+            .try_for_each(DriverContext::reveal_secrets)?;
+        let first = Environment::new(first, role);
+        let (environment, mut loaded) =
+            (Environment::new(config.context.clone(), role), self.0.lock());
+        let library = match loaded.get(&hash) {
+            Some(library) => library.clone(),
+            None => {
+                let code = schema.code.get(&hash).ok_or("its code was not shipped")?;
+                Arc::new(Library::load(code, first, role)?)
             }
         };
+        loaded.insert(hash, library.clone());
+        let callable = library.find(&spec.name, config, environment)?;
         let name = spec.name.clone();
         let guard = Guard::new(role == Role::Worker);
-        Ok(NativeKernel { name, library, callable, apart, guard, role })
-    }
-
-    fn library(
-        &self,
-        (hash, code, first): (CodeHash, &[u8], Environment),
-        siblings: &[(Sibling, &[u8], Environment)],
-        role: Role,
-    ) -> Result<Arc<Library>, KernelError> {
-        let key = (hash, Vec::from_iter(siblings.iter().map(|it| it.0.clone())));
-        let mut loaded = self.0.lock();
-        let library = match loaded.get(&key) {
-            Some(library) => library.clone(),
-            None => Arc::new(Library::load(code, first, siblings, role)?),
-        };
-        loaded.insert(key, library.clone());
-        Ok(library)
+        Ok(NativeKernel { name, library, callable, guard, role })
     }
 }
 
@@ -197,18 +153,13 @@ pub(crate) struct NativeKernel {
     name: String,
     library: Arc<Library>,
     callable: Callable,
-    apart: Option<Apart>,
     guard: Guard,
     role: Role,
 }
 
 impl NativeKernel {
     fn run_checked(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
-        let together = |task: &mut Task<'_>| self.library.run(&self.callable, task);
-        self.guard.run(task, |task| match &self.apart {
-            Some(apart) => apart.run(task, together),
-            None => together(task),
-        })
+        self.guard.run(task, |task| self.library.run(&self.callable, task))
     }
 }
 
