@@ -13,6 +13,8 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
+use super::leftovers::ARE_CLEARED;
+
 /// Noting a block of this size costs little beside using it.
 const LARGE_BYTES: usize = 64 << 10;
 /// These functions of the C library keep a block that they are given, or free it.
@@ -152,7 +154,7 @@ pub fn address_of(name: &str, with_new: bool) -> Option<usize> {
     let function = match name {
         "malloc" => malloc as *const (),
         "calloc" => calloc as _,
-        "realloc" => realloc as _,
+        "realloc" => clearing_realloc as _,
         "reallocarray" => reallocarray as _,
         "aligned_alloc" => aligned_alloc as _,
         "posix_memalign" => posix_memalign as _,
@@ -199,8 +201,9 @@ fn forget(address: *mut c_void) {
 
 unsafe extern "C" fn malloc(bytes: usize) -> *mut c_void {
     // A noted block is cleared, since old pointers in it would be taken for the library's.
+    let is_cleared = OWNER.get().1 || ARE_CLEARED.get();
     // SAFETY: both take any size.
-    unsafe { if OWNER.get().1 { calloc(1, bytes) } else { note(libc::malloc(bytes), bytes) } }
+    unsafe { if is_cleared { calloc(1, bytes) } else { note(libc::malloc(bytes), bytes) } }
 }
 
 /// C++'s own operator is called only if there is no room, so that it throws.
@@ -253,6 +256,18 @@ unsafe extern "C" fn realloc(address: *mut c_void, bytes: usize) -> *mut c_void 
 unsafe extern "C" fn reallocarray(address: *mut c_void, count: usize, size: usize) -> *mut c_void {
     // SAFETY: the arguments are passed on. A size that has overflowed is refused.
     unsafe { realloc(address, count.saturating_mul(size)) }
+}
+
+/// What it adds to the block holds no [leftovers](super::leftovers).
+unsafe extern "C" fn clearing_realloc(address: *mut c_void, bytes: usize) -> *mut c_void {
+    // SAFETY: the arguments are passed on. Each block is allocated, or else is null and has no size.
+    unsafe {
+        let (old, block) = (libc::malloc_usable_size(address), realloc(address, bytes));
+        if ARE_CLEARED.get() && libc::malloc_usable_size(block) > old {
+            block.byte_add(old).write_bytes(0, libc::malloc_usable_size(block) - old);
+        }
+        block
+    }
 }
 
 unsafe extern "C" fn free(address: *mut c_void) {

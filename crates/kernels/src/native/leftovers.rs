@@ -6,7 +6,6 @@
 
 use std::cell::Cell;
 
-use super::allocations::is_of_allocator;
 use super::bundle::is_about_files;
 use super::statics::is_mapped;
 
@@ -28,7 +27,9 @@ thread_local! {
 /// Whether the function `name` can give a task what an earlier one has left, and is not cleared. Only
 /// those matter that a library with a [snapshot](super::restorable) may call.
 pub fn are_kept_by(name: &str) -> bool {
-    is_about_files(name) || name == "strtok" || is_of_allocator(name)
+    matches!(name, "strtok" | "aligned_alloc" | "posix_memalign" | "reallocarray")
+        || name.starts_with("_Zn") && !matches!(name, "_Znwm" | "_Znam")
+        || is_about_files(name)
 }
 
 /// About how many bytes [`clear_stack`] would write. If it cannot work, that is more than any input has.
