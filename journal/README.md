@@ -104,6 +104,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [native-kernels.md](native-kernels.md): calls that do not return on a mistake, so C and Fortran need no error handling.
 - [hunt-native-restart.md](hunt-native-restart.md): an independent hunt for wrong answers in native kernels and restarts; set-up calls, and exports that lack a field.
 - [native-state.md](native-state.md): a copy of each library for each core, audits against a fresh copy, and new worker processes after each job.
+- [common-libraries.md](common-libraries.md): why libraries that link to a common one each have their own copy of it.
 - [native-crashes.md](native-crashes.md): backtraces from a signal handler, a jump out of `STOP`, and a cache of object files that cannot go stale.
 - [checking-scripts.md](checking-scripts.md): `stencil run --check`; serial and isolated runs both missed the bug that they were built for; audits with no clock.
 - [unlike-machines.md](unlike-machines.md): compare only what a kernel uses, by its results; hold newer machines back, and leave the rest out.

@@ -777,3 +777,4 @@ So a case that a file says remains may have ended, and a script that it names in
 - [A kernel that touched a file could not be resumed](touch-stops-a-resume.md)
 - [Places in radians were refused if only one side said so](radians-on-one-side.md)
 - [Five tests searched all of pytest's objects in each step](tests-search-all-of-pytest.md)
+- [A task met another copy's set-up call halfway](task-meets-a-set-up-halfway.md)
