@@ -1,6 +1,5 @@
 //! Which machines hold the copies of each machine's data.
 
-use std::collections::BTreeSet;
 use std::iter::repeat;
 use std::net::SocketAddr;
 
@@ -22,6 +21,9 @@ const SMALL_RING_SETS: &[Offsets] = &[[0, 1, 2], [0, -2, -1]];
 /// A machine's peers stand at most this far from it, and so do the neighbours in a set from each other.
 /// So sets have nine shapes.
 const REACH: isize = 3;
+
+/// Two even checkpoints take six times a machine's state. Uneven ones leave gaps, and need this many.
+const ROOM_FOR_CHOICE: u64 = 8;
 
 /// A machine and the address of its store.
 pub type Holder = (MachineName, SocketAddr);
@@ -81,6 +83,11 @@ impl Copysets {
     /// About how many pieces each worker makes.
     pub(crate) fn pieces(&self) -> u32 {
         self.cuts.pieces()
+    }
+
+    /// The room that a store needs to take more or less than an even share.
+    pub(crate) fn room_min(&self) -> u64 {
+        (self.cuts.total_bytes() / self.ring.len() as u64).saturating_mul(ROOM_FOR_CHOICE)
     }
 
     /// Into how many shards a worker cuts this field, if it has so many partitions.
@@ -161,7 +168,7 @@ impl Copysets {
         self.sets_at(self.position(owner)).into_iter().map(holders).collect()
     }
 
-    /// The machines of those sets, and each distinct set as a choice among them.
+    /// The machines of those sets, and each set as a choice among them.
     pub(crate) fn choices(&self, owner: &MachineName) -> (Vec<&Holder>, Vec<StoreSet>) {
         let mut indices = Vec::new();
         let mut bit = |index| {
@@ -170,9 +177,8 @@ impl Copysets {
             1 << known.unwrap_or(indices.len() - 1)
         };
         let sets = self.sets_at(self.position(owner)).into_iter();
-        let sets =
-            BTreeSet::from_iter(sets.map(|set| set.into_iter().map(&mut bit).sum::<StoreSet>()));
-        (indices.into_iter().map(|it| &self.ring[it as usize]).collect(), Vec::from_iter(sets))
+        let sets = Vec::from_iter(sets.map(|set| set.into_iter().map(&mut bit).sum::<StoreSet>()));
+        (indices.into_iter().map(|it| &self.ring[it as usize]).collect(), sets)
     }
 
     /// The sets of the machine at this index of the ring, as indices too.
@@ -190,7 +196,7 @@ impl Copysets {
         self.sets_of_shapes(owner, &shapes)
     }
 
-    fn main_sets(&self) -> &'static [Offsets] {
+    pub(crate) fn main_sets(&self) -> &'static [Offsets] {
         match self.ring.len() {
             count if count < COPIES || (self.pieces() == 1 && !self.is_striped) => NEXT_TWO,
             ..7 => SMALL_RING_SETS,

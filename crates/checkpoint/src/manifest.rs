@@ -241,6 +241,8 @@ impl Manifest {
                 stores,
                 is_first_store_own: machines[0] == *machine,
                 sets,
+                main_sets: copysets.main_sets().len() as u32,
+                room_min: copysets.room_min(),
                 pieces: copysets.pieces(),
             })
         };

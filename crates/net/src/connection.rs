@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use socket2::SockRef;
 use tokio_rustls::TlsStream;
 
 use crate::frame::CONTROLLER_FRAME_LIMIT;
@@ -93,6 +94,21 @@ impl Connection {
     /// is then woken by the system, and not by way of the listener's thread.
     pub fn move_here(&mut self) -> Result<(), Error> {
         Ok(self.stream().with_socket(ReadAhead::move_here)?)
+    }
+
+    /// Has dropping it discard what is unsent, and tell the other end at once that it [was reset](Self::is_reset).
+    pub fn reset_when_dropped(&self) {
+        // A failure costs only time.
+        self.stream().with_socket(|it| {
+            _ = SockRef::from(it.writer().as_ref()).set_linger(Some(Duration::ZERO))
+        });
+    }
+
+    /// Whether the connection has failed, although some of what came may still be unread. It says so once.
+    pub fn is_reset(&self) -> bool {
+        self.stream().with_socket(|it| {
+            matches!(SockRef::from(it.writer().as_ref()).take_error(), Ok(Some(_)))
+        })
     }
 
     pub(crate) fn stream(&self) -> &halves::Stream {

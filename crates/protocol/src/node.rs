@@ -29,6 +29,8 @@ pub enum FromNode {
     WorkerEnded(WorkerProcess, WorkerEnd),
     /// This pack, of this many bytes, is now synced to its disk.
     Stored(PackId, u64),
+    /// This pack has been coming from a worker for a while, and still is.
+    Arriving(PackId),
     /// This pack turned out to be damaged or missing.
     Lost(PackId),
     /// It could not store this pack, and why.

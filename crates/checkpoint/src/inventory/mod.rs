@@ -196,9 +196,9 @@ impl Inventory {
                     if was_repair { 0 } else { self.grace_ms + bytes / ASSUMED_BYTES_PER_MS };
                 self.copies.add(pack, bytes, name, now_ms + grace_ms);
                 self.spread.suspect([pack], now_ms);
-                let until_ms = self.arrivals.entry((pack.job, pack.checkpoint)).or_default();
-                *until_ms = (now_ms + grace_ms).max(*until_ms);
+                self.expect_more_of(pack, grace_ms);
             }
+            FromNode::Arriving(pack) => self.expect_more_of(pack, self.grace_ms),
             FromNode::Lost(pack) => {
                 machine.packs.remove(&pack);
                 machine.verifications.remove(&pack);
@@ -225,6 +225,11 @@ impl Inventory {
             }
             _ => {}
         }
+    }
+
+    fn expect_more_of(&mut self, pack: PackId, time_ms: u64) {
+        let until_ms = self.arrivals.entry((pack.job, pack.checkpoint)).or_default();
+        *until_ms = (self.now_ms + time_ms).max(*until_ms);
     }
 
     /// Passes a machine over for a time, whatever it stores meanwhile.

@@ -43,6 +43,6 @@ impl<D: Disk> Store<D> {
         let fits = |bytes: u64, room: u64| bytes <= room.saturating_sub(reserve_bytes(total));
         let has_room =
             fits(arriving.saturating_add(offer.bytes), free) && fits(share.saturating_mul(2), room);
-        has_room.then_some(()).ok_or(Delivery::Crowded)
+        (has_room && fits(offer.claim.room_min, room)).then_some(()).ok_or(Delivery::Crowded)
     }
 }

@@ -41,6 +41,8 @@ pub struct Transfer {
 pub struct Claim {
     /// The store refuses if its own machine has more bytes than this left to send.
     pub backlog_max: u64,
+    /// It also refuses if it has less room than this for the job.
+    pub room_min: u64,
     /// Whether no store with more room would do.
     pub is_last_resort: bool,
 }
@@ -52,7 +54,7 @@ pub enum Delivery {
     Stored,
     /// The store has too much else to do.
     Busy,
-    /// The store would have no room for two checkpoints.
+    /// The store has no room for more than an even share, or would have none for two checkpoints.
     Crowded,
     /// The store that was to pass it on has too much to send itself.
     SourceBusy,
@@ -103,6 +105,8 @@ struct Piece {
 #[derive(Clone, Debug)]
 pub struct Router {
     sets: Vec<StoreSet>,
+    main_sets: usize,
+    room_min: u64,
     own: StoreSet,
     failed: StoreSet,
     crowded: StoreSet,
@@ -129,6 +133,8 @@ impl Router {
         let total: u64 = pieces.iter().map(|it| it.bytes).sum();
         Self {
             sets: write.sets.clone(),
+            main_sets: write.main_sets.max(1) as usize,
+            room_min: write.room_min,
             own: write.is_first_store_own.into(),
             failed: 0,
             crowded: 0,
@@ -160,7 +166,8 @@ impl Router {
                 .saturating_add(self.backlog()),
         };
         let is_last_resort = is_needed || self.crowded & bit(to) != 0;
-        let transfer = Transfer { piece, from, to, claim: Claim { backlog_max, is_last_resort } };
+        let claim = Claim { backlog_max, room_min: self.room_min, is_last_resort };
+        let transfer = Transfer { piece, from, to, claim };
         self.running.push((transfer, now_ms));
         Some(transfer)
     }
@@ -220,6 +227,11 @@ impl Router {
     /// Whether this piece has a copy. The leader can make the others from that.
     pub fn has_copy(&self, piece: usize) -> bool {
         self.pieces[piece].holders != 0
+    }
+
+    /// Whether it has one on another machine.
+    pub(crate) fn has_left(&self, piece: usize) -> bool {
+        self.pieces[piece].holders & !self.own != 0
     }
 
     fn on_stored(&mut self, ran @ (transfer, began_ms): (Transfer, u64), now_ms: u64) {
@@ -315,7 +327,11 @@ impl Router {
             false => (own, 0),
         };
         let wanted = |avoided| self.wanted(expected | counted_on, avoided);
-        let crowded = if wanted(self.crowded) == 0 { 0 } else { self.crowded };
+        // If all are short of room, the main sets take the pieces in turn, which fills the disks evenly.
+        let main_set = self.sets[piece % self.main_sets];
+        let crowded =
+            [self.crowded, self.crowded & !main_set].into_iter().find(|&it| wanted(it) != 0);
+        let crowded = crowded.unwrap_or(0);
         (expected, wanted(avoided | late | crowded))
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stencil_model::PartitionId;
 use stencil_net::{Access, BULK_FRAME_BYTES, BulkKey, BulkReceiver, BulkSender, Connection, Frame};
+use stencil_protocol::node::FromNode;
 use stencil_protocol::{ASSUMED_BYTES_PER_MS, PackId, Timeouts};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -31,6 +32,9 @@ const CONFIRMATION_PERIOD: Duration = Duration::from_secs(2);
 /// The longest rest between two searches for unlisted copies.
 const SEARCH_REST_MAX: Duration = Duration::from_secs(30);
 
+/// How often a store says that pieces are still arriving.
+const NEWS_PERIOD: Duration = Duration::from_millis(500);
+
 /// How many writes a store takes at once.
 pub const WRITES_MAX: usize = if cfg!(test) { 4 } else { 256 };
 /// How many of them work at once, for each core. That keeps a disk busy. With dozens, the node's
@@ -45,6 +49,7 @@ pub struct Writes {
     pub(super) turns: Semaphore,
     /// What each connection stands for, by its peer's address.
     loads: Mutex<BTreeMap<SocketAddr, Load>>,
+    told: Mutex<Instant>,
 }
 
 /// A number of bytes.
@@ -59,7 +64,13 @@ enum Load {
 impl Writes {
     pub fn new(cores: usize) -> Self {
         let turns = Semaphore::new(TURNS_PER_CORE * cores);
-        Self { places: Semaphore::new(WRITES_MAX), turns, loads: Mutex::default() }
+        let (loads, told) = (Mutex::default(), Instant::now().into());
+        Self { places: Semaphore::new(WRITES_MAX), turns, loads, told }
+    }
+
+    fn is_news_due(&self) -> bool {
+        let mut told = self.told.lock();
+        (told.elapsed() >= NEWS_PERIOD).then(|| *told = Instant::now()).is_some()
     }
 
     fn note(&self, connection: &Connection, load: Load) {
@@ -174,16 +185,23 @@ async fn receive(
     key: &BulkKey,
     packs: &[PackId],
 ) -> Result<(), StoreError> {
-    let mut frames = BulkReceiver::new(key);
+    let (began, mut frames) = (Instant::now(), BulkReceiver::new(key));
     for batch in packs.chunks(BATCH_MAX) {
         let mut writers = Vec::new();
         for &pack in batch {
             let mut writer = store.write(pack)?;
             while !writer.is_whole() {
+                // A slow disk must not fall ever further behind with pieces that have gone elsewhere.
+                if connection.is_reset() {
+                    return Err(stencil_net::Error::Closed.into());
+                }
                 frames.expect(connection, writer.bytes_to_come());
                 let chunk = within(SILENCE_MAX, frames.recv(connection)).await?;
                 let _turn = writes.turns.acquire().await;
                 writer.append(chunk)?;
+                if began.elapsed() >= NEWS_PERIOD && writes.is_news_due() {
+                    store.report(FromNode::Arriving(pack));
+                }
             }
             writers.push(writer);
         }

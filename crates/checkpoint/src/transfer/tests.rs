@@ -16,7 +16,7 @@ const OTHER: PackId =
     PackId { job: JobId(1), checkpoint: CheckpointId(1), shard: ShardId(1), field: FieldId(0) };
 
 fn put_other() -> Ask {
-    let claim = Claim { backlog_max: u64::MAX, is_last_resort: true };
+    let claim = Claim { backlog_max: u64::MAX, room_min: 0, is_last_resort: true };
     Ask::Put(Offer { packs: vec![OTHER], bytes: 0, claim })
 }
 
@@ -55,6 +55,26 @@ async fn a_busy_store_obeys_orders_and_its_writers_wait_for_their_turn() {
     });
     written.unwrap();
     assert_eq!((busy.packs().len(), idle.packs().len()), (1, 1));
+}
+
+#[tokio::test]
+async fn a_store_does_not_write_what_its_socket_still_holds_of_a_dropped_upload() {
+    let ((access, _), folder) = (Access::generate().unwrap(), tempfile::tempdir().unwrap());
+    let store = Store::open(Folder::new(folder.path()), access.cluster_id()).unwrap();
+    let mut listener = Listener::bind("127.0.0.1:0", &access).await.unwrap();
+    let (address, writes) = (listener.local_addr(), Writes::new(1));
+    let turns = writes.turns.acquire_many(4).await.unwrap();
+    let abandon = async {
+        let Ask::Put(offer) = put_other() else { unreachable!() };
+        let mut upload =
+            upload::Upload::begin(&access, address, offer).await.unwrap().ok().unwrap();
+        for chunk in crate::pack::encode(OTHER, Vec::new()).chunks(16) {
+            upload.send(chunk).await.unwrap();
+        }
+        drop((upload, turns));
+    };
+    tokio::join!(abandon, async { serve(&store, &access, &writes, listener.accept().await).await });
+    assert_eq!(store.packs(), []);
 }
 
 #[tokio::test]

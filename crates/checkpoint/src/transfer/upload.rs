@@ -28,6 +28,7 @@ impl Upload {
         let key = BulkKey::random()?;
         let mut connection = ask(access, store, &Ask::Put(offer), &key, DIAL_MAX).await?;
         let admission: Admission = within(DIAL_MAX, connection.recv()).await?;
+        connection.reset_when_dropped();
         Ok(admission.map(|()| Self { connection, frames: BulkSender::new(key) }))
     }
 

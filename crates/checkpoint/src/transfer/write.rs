@@ -32,7 +32,7 @@ struct Save {
     access: Access,
     stores: Vec<SocketAddr>,
     own: Option<usize>,
-    /// How long a store may be silent, once another has the piece.
+    /// How long a store may be silent, once another machine has the piece.
     stall_max: Duration,
     pace: Mutex<Throttle>,
 }
@@ -40,7 +40,7 @@ struct Save {
 /// A piece that lacks copies, and the tasks that are making them.
 struct Unfinished {
     piece: Arc<Piece>,
-    has_copy: watch::Sender<bool>,
+    has_left: watch::Sender<bool>,
     tasks: Vec<AbortHandle>,
 }
 
@@ -77,7 +77,7 @@ pub async fn write_shard(
         reporter.spawn(report_backlog(access.clone(), write.stores[own], backlog.subscribe()));
     }
     let unfinished = |piece: Piece| {
-        Some(Unfinished { piece: piece.into(), has_copy: watch::Sender::new(false), tasks: vec![] })
+        Some(Unfinished { piece: piece.into(), has_left: watch::Sender::new(false), tasks: vec![] })
     };
     let mut pieces = Vec::from_iter(pieces.into_iter().map(unfinished));
     let (mut tasks, mut failures) = (JoinSet::new(), Vec::new());
@@ -89,7 +89,7 @@ pub async fn write_shard(
                 transfer,
                 it.piece.clone(),
                 router.backlog(),
-                it.has_copy.subscribe(),
+                it.has_left.subscribe(),
             );
             it.tasks.push(tasks.spawn(async move { (transfer, work.await) }));
         }
@@ -112,7 +112,7 @@ pub async fn write_shard(
         router.on_outcome(transfer, &outcome, now_ms());
         backlog.send_replace(router.backlog());
         for (index, piece) in pieces.iter_mut().enumerate() {
-            piece.iter().for_each(|it| _ = it.has_copy.send_replace(router.has_copy(index)));
+            piece.iter().for_each(|it| _ = it.has_left.send_replace(router.has_left(index)));
             let done = piece.take_if(|_| router.is_done(index));
             done.iter().flat_map(|it| &it.tasks).for_each(AbortHandle::abort);
         }
@@ -146,7 +146,7 @@ impl Save {
         Transfer { from, to, claim, .. }: Transfer,
         piece: Arc<Piece>,
         backlog: u64,
-        has_copy: watch::Receiver<bool>,
+        has_left: watch::Receiver<bool>,
     ) -> Delivery {
         let offer = Offer { packs: piece.ids(), bytes: piece.bytes, claim };
         let outcome = match from {
@@ -154,7 +154,7 @@ impl Save {
                 let request = Ask::PassOn { offer, to: self.stores[to], backlog };
                 self.pass_on(self.stores[from], &request).await
             }
-            None => self.send(offer, to, &piece, has_copy).await,
+            None => self.send(offer, to, &piece, has_left).await,
         };
         outcome.unwrap_or_else(|why| Delivery::Failed(why.to_string()))
     }
@@ -170,10 +170,10 @@ impl Save {
         offer: Offer,
         to: usize,
         piece: &Piece,
-        mut has_copy: watch::Receiver<bool>,
+        mut has_left: watch::Receiver<bool>,
     ) -> Result<Delivery, StoreError> {
         let begin = Upload::begin(&self.access, self.stores[to], offer);
-        let mut upload = match self.unless_stalled(&mut has_copy, begin).await? {
+        let mut upload = match self.unless_stalled(&mut has_left, begin).await? {
             Ok(upload) => upload,
             Err(refusal) => return Ok(refusal),
         };
@@ -181,7 +181,7 @@ impl Save {
         for (id, partitions) in &piece.packs {
             let mut encoder = Encoder::new(*id, partitions.clone());
             while let Some(chunk) = encoder.next_chunk() {
-                self.unless_stalled(&mut has_copy, upload.send(chunk)).await?;
+                self.unless_stalled(&mut has_left, upload.send(chunk)).await?;
                 if Some(to) != self.own {
                     let rest = self.pace.lock().rest_after(chunk.len());
                     rest.await;
@@ -196,14 +196,14 @@ impl Save {
         upload.finish().await
     }
 
-    /// While no store has the piece, it is probably this process that is slow, so the step may take longer.
+    /// While no other machine has the piece, it is probably this one that is slow, so the step may take longer.
     async fn unless_stalled<T>(
         &self,
-        has_copy: &mut watch::Receiver<bool>,
+        has_left: &mut watch::Receiver<bool>,
         step: impl Future<Output = Result<T, StoreError>>,
     ) -> Result<T, StoreError> {
         let stalled = async {
-            drop(has_copy.wait_for(|&it| it).await);
+            drop(has_left.wait_for(|&it| it).await);
             sleep(self.stall_max).await;
         };
         tokio::select! {

@@ -291,6 +291,20 @@ fn a_checkpoint_in_pieces_needs_every_copy_and_is_restored_after_any_two_losses(
 }
 
 #[test]
+fn a_save_in_pieces_is_repaired_only_once_nothing_more_arrives() {
+    let mut world = World::new(9);
+    world.is_in_pieces = true;
+    world.begin(&[0]);
+    let (holder, pack) = world.unsent[0];
+    world.store(holder, pack);
+    for _ in 0..10 {
+        assert_eq!(world.reconcile(4_000), []);
+        world.tell(8, &FromNode::Arriving(pack));
+    }
+    assert_eq!(world.reconcile(5_000).len(), 1);
+}
+
+#[test]
 fn copies_are_verified_afresh_for_each_checkpoint() {
     let mut world = World::new(4);
     world.save(&[0, 1]);

@@ -29,7 +29,7 @@ fn pack_id(field: u32) -> PackId {
 
 /// Most of it is in field 0, and a little in field 1.
 fn large_state() -> Cuts {
-    Cuts::new(2 << 30, &[(FieldId(0), 99), (FieldId(1), 1)])
+    Cuts::new(8 << 30, 2 << 30, &[(FieldId(0), 99), (FieldId(1), 1)])
 }
 
 fn machine(number: u16) -> MachineName {

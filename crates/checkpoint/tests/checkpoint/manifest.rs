@@ -56,7 +56,7 @@ fn pieces_have_a_choice_of_seven_machines_and_form_nine_sets_for_each() {
 fn only_large_fields_are_cut_into_shards() {
     let (mut manifest, mut sets) = (Manifest::new(JOB, 0), copysets(0..9).unwrap());
     let sizes = Vec::from_iter((0..201).map(|it| (FieldId(it), if it == 7 { 1 << 20 } else { 1 })));
-    sets.cut(Cuts::new(2 << 30, &sizes));
+    sets.cut(Cuts::new(2 << 30, 2 << 30, &sizes));
     sizes.iter().for_each(|it| manifest.mark_written(it.0));
     let (id, _) = manifest.begin(&sets, [(&machine(0), (0..20).map(PartitionId))], 0);
     manifest.acknowledge(id);

@@ -1,11 +1,13 @@
 //! Where a worker's pieces go, and which of them a store takes.
 
 use proptest::prelude::*;
-use stencil_checkpoint::{Copysets, Delivery, Manifest, Router, Transfer};
+use stencil_checkpoint::{
+    Claim, Copysets, Delivery, Manifest, MemoryDisk, Offer, Router, Store, Transfer,
+};
 use stencil_model::{FieldId, PartitionId};
 use stencil_protocol::worker::ShardWrite;
 
-use crate::{JOB, address, large_state, machine};
+use crate::{JOB, address, large_state, machine, pack_id};
 
 const PIECES: usize = 12;
 
@@ -96,6 +98,34 @@ fn a_crowded_store_gets_pieces_only_if_no_other_would_do() {
         });
         assert_eq!(stored.iter().filter(|it| is_crowded(it)).count(), expected);
     }
+}
+
+#[test]
+fn if_all_stores_are_crowded_each_other_one_gets_a_third_of_the_pieces() {
+    let mut time_ms = 0;
+    let (_, stored) = save(&order(9), |it| {
+        time_ms = time_ms * 7 % 2003 + 1;
+        (time_ms, if it.claim.is_last_resort { Delivery::Stored } else { Delivery::Crowded })
+    });
+    let counts = (0..7).map(|store| stored.iter().filter(|it| it.to == store).count());
+    assert_eq!(Vec::from_iter(counts), [PIECES, 4, 4, 4, 4, 4, 4]);
+}
+
+#[test]
+fn a_store_refuses_while_it_is_behind_or_short_of_room_unless_it_is_needed() {
+    let disk = MemoryDisk::default();
+    disk.set_capacity(Some(8000));
+    let store = Store::open(disk, "cluster").unwrap();
+    let admit = |bytes, backlog, room_min, is_last_resort| {
+        let claim = Claim { backlog_max: 10, room_min, is_last_resort };
+        store.admit(&Offer { packs: vec![pack_id(0)], bytes, claim }, backlog, 500)
+    };
+    // An eighth of the disk stays free, and 500 bytes are on their way.
+    assert_eq!(admit(3000, 10, 7000, false), Ok(()));
+    assert_eq!(admit(3000, 11, 7000, false), Err(Delivery::Busy));
+    assert_eq!(admit(3001, 10, 7000, false), Err(Delivery::Crowded));
+    assert_eq!(admit(3000, 10, 7001, false), Err(Delivery::Crowded));
+    assert_eq!(admit(3001, 10, 7001, true), Ok(()));
 }
 
 #[test]

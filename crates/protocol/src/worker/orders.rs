@@ -273,6 +273,12 @@ pub struct ShardWrite {
     /// The sets of them that may hold a pack.
     #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
     pub sets: Vec<StoreSet>,
+    /// How many of the sets come first, and load all stores evenly if every worker uses them in turn.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub main_sets: u32,
+    /// A store with less room than this for the job takes only pieces that no other will.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub room_min: u64,
     /// Into about how many pieces it gathers the packs.
     #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
     pub pieces: u32,

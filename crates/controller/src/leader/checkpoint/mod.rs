@@ -567,7 +567,11 @@ fn cuts(job: &Job, ranks: &Ranks) -> Cuts {
     let sizes: Vec<(_, Option<u64>)> = fields.map(|field| (field, size(field))).collect();
     let lists = sizes.iter().filter(|it| it.1.is_none()).count().max(1) as u64;
     let list_bytes = bytes.saturating_sub(sizes.iter().filter_map(|it| it.1).sum()) / lists;
-    Cuts::new(bytes, &Vec::from_iter(sizes.iter().map(|&(id, it)| (id, it.unwrap_or(list_bytes)))))
+    Cuts::new(
+        ranks.state_bytes(),
+        bytes,
+        &Vec::from_iter(sizes.iter().map(|&(id, it)| (id, it.unwrap_or(list_bytes)))),
+    )
 }
 
 /// The size of the job's state on each of its machines, as their workers last reported it.
