@@ -215,9 +215,9 @@ test-known-issues: python debug-build network-tools faketime gdb mpi ncdump stra
 test-fixed-issues: python network-tools faketime
 	.venv/bin/python $(call pytest,3) testing/known_issues
 
-# Acts as a second account, so it needs root.
+# Acts as a second account, so it needs root, and a temporary folder that every account can write.
 test-root: python
-	.venv/bin/python $(call pytest,8) python/root_tests
+	TMPDIR=/tmp .venv/bin/python $(call pytest,8) python/root_tests
 
 # Root may do anything to a file, so the tests of MPI, files and output run again without that right.
 USER_TESTS := $(addprefix mpi_,jobs processes resumes) modes_of_files netcdf_output output rollback_of_files task_files

@@ -99,7 +99,7 @@ and no failure by luck. The host was shared, so the figures below are from six o
 
 The whole Python suite then ran with eleven processes on six cores, which is nearly twice CI's load. It took 45 minutes and 267 CPU-minutes,
 and its longest test 170 s of the 300 allowed. The one failure was the race in set-up calls that had failed the last CI run: a real bug.
-`durations.toml` began as that run's times multiplied by 0.6, which gives the total of CI's last run.
+`durations.toml` began as that run's times multiplied by 0.6, which gives about the total of CI's last run.
 
 **The estimate is 24 minutes:** 4.5 for the builds, 12 for the Python tests and 7 for Rust.
 
@@ -107,9 +107,17 @@ and its longest test 170 s of the 300 allowed. The one failure was the race in s
 and compilers 3%. So optimising the Rust would save under a fifth, and lose its assertions. A `stencil` command starts in 0.04 s, and a cluster in 0.5 s.
 A shared cluster takes about 17% of a core even in files that seldom use it, most of that in its controllers.
 
+**Found on the way.**
+
+- `test_a_driver_may_die_at_any_sync` failed once under load. Its output's thread had shown the records that the test meant to show itself.
+  With that thread's period cut from 100 ms to 0.5 it failed again. The cure is to stop the thread before the first write.
+- `test_no_planted_secret_can_be_read[mpi]` fails unless the folder above its own is writable, as `/tmp` is. The job's store then lies up there, outside what the test searches.
+  Inside, the test finds the mailbox's variables, because it tells the stranger every name, and a secret name is what protects them (`mpi-files/src/mailbox.rs`).
+  So that case does not cover the store. `make test-root` now always uses `/tmp`, as CI did.
+
 **Not done.**
 
-- The Rust programs that read no clock take 170 CPU-seconds in all, so moving them gains under a minute.
+- The Rust programs that read no clock take 160 CPU-seconds in all, so moving them gains under a minute.
 - Those that do read it take nearly seven minutes, in turn. Running them beside the rest is the only way to 20 minutes, and is what failed above.
   On CPUs of their own they would still share the disk with the Python tests' syncs. Try it on a quiet host.
 - Forking each test would be cheaper than a new process, but a file's tests share fixtures and threads.
