@@ -180,6 +180,8 @@ def unpublished(days):
     """The store of a driver that has committed records, and has shown only the first."""
     job = stencil.Job(reference=True)
     output = job.output("u_{year}.nc", small(job), attrs=ATTRS, overwrite=True)
+    # Otherwise its thread shows the records, if this takes long enough.
+    output._closing.set()
     for day in days:
         output.write(day)
     output._settle()
