@@ -176,8 +176,9 @@ These replace much of what the entries above say about capture, machines and fil
 - [blow-ups.md](blow-ups.md): a second run saves the task that made the first NaN, failed or crashed, for a debugger.
 - [notebooks.md](notebooks.md): an interrupt stops the work and keeps the job, because the driver stays only a second ahead.
 - [wheel-and-site.md](wheel-and-site.md): Zig links the portable wheel, and its unwinder broke C++ kernels; MkDocs builds the site.
-- [quick-ci.md](quick-ci.md): which suites can run side by side, and the load that broke the others.
+- [quick-ci.md](quick-ci.md): which suites can run side by side, the load that broke the others, and what keeps luck out of a run.
 - [cost-of-comparing.md](cost-of-comparing.md): the main job and the real kernels, timed in turn with 2c8e4fa.
+- [account.md](account.md): workers sample their cores, and blame flows along the waits to the sickest machine.
 - [dashboard.md](dashboard.md): a client that asks only while somebody looks, and what that costs.
 - [lost-time.md](lost-time.md): the leader accounts for every core-second by subtraction; two baselines that misled.
 

@@ -777,4 +777,5 @@ So a case that a file says remains may have ended, and a script that it names in
 - [A kernel that touched a file could not be resumed](touch-stops-a-resume.md)
 - [Places in radians were refused if only one side said so](radians-on-one-side.md)
 - [Five tests searched all of pytest's objects in each step](tests-search-all-of-pytest.md)
+- [`stencil why` blamed an MPI rank that only waited](why-blames-a-waiting-rank.md)
 - [A task met another copy's set-up call halfway](task-meets-a-set-up-halfway.md)
