@@ -22,7 +22,17 @@ The second pool shares the shelf evenly among sizes, so the few that a solver ne
 
 ## The choice
 
-**The size that has gone longest without a request makes room,** so a phase of the job soon has the whole shelf. A shelf holds 1 MiB, since a core's solver halos at half a degree are an estimated 200 KiB.
+**The size that has gone longest without a request makes room,** so a phase of the job soon has the whole shelf.
 The shared shelf follows the same rule.
 
-**This third pool has not been timed on 32 cores.** Those figures, and the ones in the documents, are of the second.
+This third pool was timed on another, quieter host, in three turns. Every run gave MPI's digest.
+
+| | 1° | 1/2° | 1/4° |
+|---|---|---|---|
+| Tuned MPI | 7.5, 6.7, 6.5 | 26.0, 23.7, 23.7 | 86, 89, 85 |
+| 9819ecfa | 14.4, 14.5, 15.3 | 36.9, 34.2, 38.7 | 112, 118, 119 |
+| **256 KiB a core** | 15.7, 15.6, 15.8 | 35.9, 35.5, 39.1 | |
+| 1 MiB a core | 16.8, 15.9, 15.7 | 40.9, 37.9, 39.5 | 115, 112, 121 |
+| 1 MiB, with no check of inputs at all | 15.6, 16.2, 14.2 | 36.4, 37.8, 36.3 | |
+
+We expected a solver to need 1 MiB. It was no faster, so the limit stays. The half-degree ocean is back at 9819ecfa's time, and **the one-degree ocean is still 4 to 9% slower,** for a reason that we have not found.

@@ -39,7 +39,7 @@ A stack with a protected floor would need no system call. But a signal that arri
 ## Results
 
 Milliseconds a step on a virtual host of 32 AMD EPYC cores, in three turns. The ocean has all 32 and the tuned MPI driver, and the C cases have eight. Every run gave MPI's digest.
-Other tenants held up its CPUs for 72, 37 and 13 s in the turns of all columns but 82057b98's, which lost under 3 s. One build with switches gave the last three columns, and had [the second pool](halo-pool.md).
+Other tenants held up its CPUs for 72, 37 and 13 s in the turns of all columns but 82057b98's, which lost under 3 s. One build with switches gave the last three columns, and had the second pool. [The ocean was timed again](halo-pool.md#the-choice) with the third.
 
 | Case | MPI | 9819ecfa | 82057b98 | The quicker hash for all | **This design** | No check |
 |---|---|---|---|---|---|---|

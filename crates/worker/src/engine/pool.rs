@@ -9,7 +9,7 @@ use stencil_model::{Buffer, Halo};
 use super::lock::lock;
 
 /// A core keeps spare buffers of at most this size in all.
-const OWN_BYTES_MAX: usize = 1 << 20;
+const OWN_BYTES_MAX: usize = 256 << 10;
 /// The cores together keep this much more. The rest is freed.
 const SHARED_BYTES_MAX: usize = 32 << 20;
 
@@ -132,10 +132,10 @@ mod tests {
             let mut pool = Pool::default();
             (0..2 * OWN_BYTES_MAX / other_bytes)
                 .for_each(|_| pool.recycle(Buffer::zeroed(other_bytes)));
-            let halos = Vec::from_iter((0..200).map(|_| pool.copy(&[7; 2048])));
+            let halos = Vec::from_iter((0..100).map(|_| pool.copy(&[7; 2048])));
             halos.into_iter().for_each(|halo| pool.recycle(halo));
             assert!(pool.own.bytes <= OWN_BYTES_MAX);
-            assert!((0..200).all(|_| pool.own.take(2048).is_some()));
+            assert!((0..100).all(|_| pool.own.take(2048).is_some()));
         }
     }
 
