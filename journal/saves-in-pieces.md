@@ -35,7 +35,7 @@ Each figure is the mean of six draws. The bound is the larger of the mean rate's
 
 Passing on is most of the gain. Second tries gain nothing among links that are merely uneven; they are for a slow or hung disk. Among equal machines a save takes 1.01 times the bound, and 1% more bytes are sent.
 
-MEASURED
+
 
 ## Wrong guesses
 
