@@ -43,11 +43,12 @@ Passing on is most of the gain. Second tries gain nothing among links that are m
 - **Counting the local copy in the backlog** would have made machines with fast disks seem ahead, and be refused by all. Only bytes for other machines count.
 - **The pause for halos' memory waited for particular buffers,** which pieces may send last. It now counts any that are released.
 
-An independent tester (a model) found three more on real processes:
+An independent tester (a model) found four more on real processes:
 
 - **Disks of the documented size filled for good.** With 6.3 times the state, pieces that are placed greedily leave gaps. One disk overflowed, was left off the ring, and the rest then never had room.
   Refusing at half of the disk cannot prevent that. Now a store with under eight times the state refuses whatever it may, and if all do, three fixed sets take the pieces in turn.
 - **The leader repaired saves that were going well.** Six transfers that share a slow link all end together, so no copy was reported for longer than the grace. At 30 Mbit/s a save took 18 to 24 s, against 8. Stores now say twice a second that pieces are arriving.
+- **A tiny piece set the typical time,** so every large one seemed late and was sent twice. That doubled the same save. Only pieces of at least half the mean size are timed now.
 - **Dropped transfers piled up on a slow disk,** 129 in 100 s, since it went on writing what each socket held. A dropped transfer now resets its connection, and the store looks for that before each chunk.
 
 ## What is left

@@ -25,7 +25,8 @@ impl Cuts {
         let pieces = (state_bytes / PIECE_BYTES_MIN).isqrt().min(PIECES_MAX) as u32;
         let total = sizes.iter().map(|it| it.1 as f64).sum::<f64>().max(1.0);
         // Powers of two keep the ways of cutting few, since the manifest lists the partitions for each.
-        let count = |bytes| ((f64::from(pieces) * bytes as f64 / total) as u32).next_power_of_two();
+        let count =
+            |bytes| ((f64::from(pieces) * bytes as f64 / total).round() as u32).next_power_of_two();
         let shards = sizes.iter().map(|&(field, bytes)| (field, count(bytes)));
         Self { total_bytes, pieces, shards: shards.filter(|it| it.1 > 1).collect() }
     }

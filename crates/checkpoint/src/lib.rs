@@ -33,12 +33,12 @@ pub use inventory::{ConfirmationStatus, Inventory, Owner, ReplicaConfirmation, R
 pub use manifest::Manifest;
 pub use schedule::{Demand, Load, Policy, Schedule, binding_cap_ms, span};
 pub use store::{
-    Admission, Offer, PackReader, PackWriter, Scrubber, Store, StoreError, mark_folder,
+    Admission, Claim, Delivery, Offer, PackReader, PackWriter, Scrubber, Store, StoreError,
+    mark_folder,
 };
 pub use testing::{MemoryDisk, plain_write};
 pub use transfer::{
-    Claim, Delivery, Piece, Router, StoreServer, Transfer, WriteError, lift_throttles, read_packs,
-    write_shard,
+    Piece, Router, StoreServer, Transfer, WriteError, lift_throttles, read_packs, write_shard,
 };
 
 /// How many distinct machines hold each pack of a saved checkpoint.

@@ -5,7 +5,7 @@ use stencil_protocol::PackId;
 
 use super::Store;
 use super::writer::reserve_bytes;
-use crate::{Claim, Delivery, Disk};
+use crate::Disk;
 
 /// A piece that a store is asked to keep.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,6 +16,32 @@ pub struct Offer {
     pub bytes: u64,
     /// How much it is needed here.
     pub claim: Claim,
+}
+
+/// How much a worker needs a store to take a piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The store refuses if its own machine has more bytes than this left to send.
+    pub backlog_max: u64,
+    /// It also refuses if it has less room than this for the job.
+    pub room_min: u64,
+    /// Whether no store with more room would do.
+    pub is_last_resort: bool,
+}
+
+/// What came of an [`Offer`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Delivery {
+    /// The copy is synced.
+    Stored,
+    /// The store has too much else to do.
+    Busy,
+    /// The store has no room for more than an even share, or would have none for two checkpoints.
+    Crowded,
+    /// The store that was to pass it on has too much to send itself.
+    SourceBusy,
+    /// It failed, for this reason.
+    Failed(String),
 }
 
 /// A store's answer to an [`Offer`]. An error is its refusal.

@@ -15,7 +15,7 @@ use stencil_model::PartitionId;
 use stencil_protocol::PackId;
 use stencil_protocol::node::FromNode;
 
-pub use self::admission::{Admission, Offer};
+pub use self::admission::{Admission, Claim, Delivery, Offer};
 pub use self::error::StoreError;
 pub use self::marks::mark_folder;
 pub use self::reader::PackReader;

@@ -24,11 +24,11 @@ use stencil_protocol::PackId;
 
 pub use self::pieces::Piece;
 pub use self::read::read_packs;
-pub use self::router::{Claim, Delivery, Router, Transfer};
+pub use self::router::{Router, Transfer};
 pub use self::server::StoreServer;
 pub use self::throttle::lift_throttles;
 pub use self::write::{WriteError, write_shard};
-use crate::{Admission, Offer, StoreError};
+use crate::{Admission, Delivery, Offer, StoreError};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Ask {

@@ -6,10 +6,9 @@
 //!
 //! This only steers. Whether a checkpoint is safe is judged by the leader, from what stores report.
 
-use serde::{Deserialize, Serialize};
 use stencil_protocol::worker::{ShardWrite, StoreSet};
 
-use crate::COPIES;
+use crate::{COPIES, Claim, Delivery};
 
 /// How many pieces are on their way at once, in each lane.
 const LANES: [(Lane, usize); 3] = [(Lane::Own, 3), (Lane::PassedOn, 6), (Lane::Direct, 6)];
@@ -34,32 +33,6 @@ pub struct Transfer {
     pub to: usize,
     /// Why that store should.
     pub claim: Claim,
-}
-
-/// How much a worker needs a store to take a piece.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claim {
-    /// The store refuses if its own machine has more bytes than this left to send.
-    pub backlog_max: u64,
-    /// It also refuses if it has less room than this for the job.
-    pub room_min: u64,
-    /// Whether no store with more room would do.
-    pub is_last_resort: bool,
-}
-
-/// What came of a [`Transfer`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Delivery {
-    /// The copy is synced.
-    Stored,
-    /// The store has too much else to do.
-    Busy,
-    /// The store has no room for more than an even share, or would have none for two checkpoints.
-    Crowded,
-    /// The store that was to pass it on has too much to send itself.
-    SourceBusy,
-    /// It failed, for this reason.
-    Failed(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -244,7 +217,8 @@ impl Router {
         self.peers[to].bytes_taken += *bytes;
         self.peers[to].taking.last_ms = 0;
         from.into_iter().for_each(|from| self.peers[from].passing_on.last_ms = 0);
-        if self.lane(transfer) == Lane::Direct {
+        // A small piece says little about how long the others should take.
+        if self.lane(transfer) == Lane::Direct && 2 * self.pieces[piece].bytes >= self.mean_bytes {
             let place = self.times_ms.partition_point(|&it| it < time_ms as u64);
             self.times_ms.insert(place, time_ms as u64);
         }

@@ -9,7 +9,7 @@ use stencil_protocol::{CheckpointId, ConfirmationId, JobId, ShardId, Timeouts};
 
 use super::session::{WRITES_MAX, Writes, serve};
 use super::*;
-use crate::{Folder, Store};
+use crate::{Claim, Folder, Store};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const OTHER: PackId =

@@ -79,6 +79,16 @@ fn a_worker_with_a_slow_link_sends_little_more_than_its_state() {
 }
 
 #[test]
+fn a_tiny_piece_that_is_quick_does_not_make_a_large_one_late() {
+    let mut router = Router::new(&order(9), [1 << 20, 100], 0);
+    let transfers = Vec::from_iter(std::iter::from_fn(|| router.next(0)));
+    for &tiny in transfers.iter().filter(|it| it.piece == 1) {
+        router.on_outcome(tiny, &Delivery::Stored, 10);
+    }
+    assert_eq!((transfers.len(), router.next(5_000)), (6, None));
+}
+
+#[test]
 fn no_hung_store_delays_a_save_much_even_the_workers_own() {
     let (usual_ms, _) = save(&order(9), |_| (1000, Delivery::Stored));
     for hung in 0..7 {
