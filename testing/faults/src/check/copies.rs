@@ -64,13 +64,24 @@ impl Evidence<'_> {
         facts
     }
 
-    /// By field. Every field that a checkpoint writes has a pack for each of its shards.
+    /// By field. Each has its own number of shards, but all have the same partitions. So one with fewer
+    /// partitions than another has a further pack, which no disk was seen to hold.
     fn written(&self, job: JobId, checkpoint: CheckpointId) -> BTreeMap<u32, Vec<Pack>> {
         let pack = |shard, field| Pack { job: job.0, checkpoint: checkpoint.0, shard, field };
-        let seen = self.machines.stays.range(pack(0, 0)..=pack(u32::MAX, u32::MAX));
-        let last = seen.clone().map(|(pack, _)| pack.shard).max().unwrap_or(0);
-        let shards = |field| (field, (0..=last).map(|shard| pack(shard, field)).collect());
-        seen.map(|(pack, _)| shards(pack.field)).collect()
+        let mut fields = BTreeMap::<u32, Vec<Pack>>::new();
+        for (seen, _) in self.machines.stays.range(pack(0, 0)..=pack(u32::MAX, u32::MAX)) {
+            let packs = fields.entry(seen.field).or_default();
+            packs.extend((packs.len() as u32..=seen.shard).map(|shard| pack(shard, seen.field)));
+        }
+        let count = |pack: &Pack| self.machines.partitions.get(pack);
+        let most = fields.values().map(|packs| packs.iter().filter_map(count).sum::<u32>()).max();
+        for (&field, packs) in &mut fields {
+            let total: Option<u32> = packs.iter().map(count).sum();
+            if total.is_some() && total < most {
+                packs.push(pack(packs.len() as u32, field));
+            }
+        }
+        fields
     }
 
     fn stays(&self, pack: Pack) -> impl Iterator<Item = &Stay> {

@@ -175,6 +175,28 @@ fn a_checkpoint_may_leave_out_only_a_field_that_it_names_and_that_the_reference_
 }
 
 #[test]
+fn fields_may_have_different_shards_but_none_may_lack_one() {
+    // Each is a field, a shard and its number of partitions.
+    let packs = [(0, 0, 3), (0, 1, 3), (1, 0, 2), (1, 1, 2), (1, 2, 2)];
+    for (missing, words) in [
+        (5, "\n0 violations"),
+        (1, "s1-f0.pack was synced only on {}"),
+        (3, "s1-f1.pack was synced only on {}"),
+        (4, "s2-f1.pack was synced only on {}"),
+    ] {
+        expect(words, |logs| {
+            for (_, (field, shard, count)) in (0..).zip(packs).filter(|it| it.0 != missing) {
+                let pack = Pack { field, shard, ..pack(2) };
+                let seen = [Sighting::Sound(pack, 19 * SECOND), Sighting::Holds(pack, count)];
+                for disk in &mut logs.disks {
+                    disk.splice(3..3, seen.clone().map(|it| (19, it)));
+                }
+            }
+        });
+    }
+}
+
+#[test]
 fn a_clock_that_is_a_day_ahead_hides_nothing() {
     const DAY: u64 = 86_400;
     for (copied, words) in [(9, "\n0 violations"), (11, "synced only on")] {

@@ -39,6 +39,8 @@ pub enum Sighting {
     Gone(Pack),
     /// An instrumented kernel printed this, in the worker with this index.
     Printed(u32, String),
+    /// A sound copy has this many partitions.
+    Holds(Pack, u32),
 }
 
 /// Appends to `out/disks-MACHINE.jsonl` what happens in the node's folder `data`, until `stop`.
@@ -98,10 +100,13 @@ impl Store {
                 Ok(None) => {}
                 Ok(Some((bytes, changed_us))) => {
                     self.files.insert(pack, changed_us);
-                    seen.push(match pack.is_sound(&bytes) {
-                        true => Sighting::Sound(pack, changed_us),
-                        false => Sighting::Unsound(pack),
-                    });
+                    match pack.partitions_in(&bytes) {
+                        Some(count) => seen.extend([
+                            Sighting::Sound(pack, changed_us),
+                            Sighting::Holds(pack, count),
+                        ]),
+                        None => seen.push(Sighting::Unsound(pack)),
+                    }
                 }
                 Err(_) => {
                     if self.files.remove(&pack).is_none() {

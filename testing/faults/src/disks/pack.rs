@@ -29,10 +29,11 @@ impl Pack {
 
     /// Whether `bytes` are this pack, whole, with every checksum right.
     pub fn is_sound(self, bytes: &[u8]) -> bool {
-        self.remainder(bytes).is_some_and(<[u8]>::is_empty)
+        self.partitions_in(bytes).is_some()
     }
 
-    fn remainder(self, bytes: &[u8]) -> Option<&[u8]> {
+    /// The number of its partitions, if it is sound.
+    pub(super) fn partitions_in(self, bytes: &[u8]) -> Option<u32> {
         let wide = [self.job, self.checkpoint].map(u64::to_le_bytes).concat();
         let id = [wide, [self.shard, self.field].map(u32::to_le_bytes).concat()].concat();
         let (count, rest) = bytes.strip_prefix(b"STENPACK\x01\0\0\0")?.split_first_chunk()?;
@@ -45,7 +46,7 @@ impl Pack {
             let summed = [&id, partition, &xxh3_64(data).to_le_bytes()].concat();
             rest = after.strip_prefix(&xxh3_64(&summed).to_le_bytes())?;
         }
-        Some(rest)
+        rest.is_empty().then(|| u32::from_le_bytes(*count))
     }
 }
 
