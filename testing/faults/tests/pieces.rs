@@ -29,7 +29,12 @@ fn run(folder: &str, harm: impl Fn(&Lab, u64)) {
     ocean.state_mib = 4.0;
     let mut pace = Pace::default();
     (pace.task_us, pace.burn) = (0.0, Burn::Wait);
-    let spec = JobSpec { workers: Some(WORKERS), checkpoint_every_ms: Some(300), ..job_spec(NAME) };
+    let spec = JobSpec {
+        workers: Some(WORKERS),
+        checkpoint_every_ms: Some(300),
+        balance: false,
+        ..job_spec(NAME)
+    };
     let (mut job, mut steps) = (lab.cluster.open(spec).unwrap(), 0..);
     let digest = ocean.drive(&mut job, pace, STEPS, &mut |job| {
         job.wait()?;
