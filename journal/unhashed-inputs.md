@@ -65,3 +65,17 @@ A library with state is hashed as before, so it gains only the quicker hash. If 
 Keys would catch those. So would replacing each kept pointer by a bad one after its task, but a word that only looks like a pointer would then give a wrong answer. Neither is built.
 
 Hashing every task would find two things that this does not. One is an address that a kernel hides in floats, or in some other code, outside the samples. The other is one that survives in a register through the worker's own code.
+
+## What an independent tester (a model) got past it
+
+Each of these gave a wrong answer with no error, where 82057b98 failed the job. `test_far_pointers.py` has them.
+
+| The write | Why it passed | The change |
+|---|---|---|
+| To the row of a NaN, which is `INT_MIN`, in rows of a multiple of 16 doubles | Regions began exactly 256 GiB apart, so it hit the same tile of another field | Their starts are shifted by multiples of 512 MiB. Fields of more than that on one worker can still be hit |
+| Through a pointer just beyond an allocated table of them | Freed blocks were not cleared | Those under 64 KiB are. Larger ones, and what `realloc` leaves, are not. To hash every task that allocates would end that, and the ocean's gain too |
+| Through `u - 1` or `u + n`, from a field of integers | Only addresses within an output counted | Any in its region does |
+| Through an unaligned pointer in a field of bytes | Only aligned words were searched | Every item may begin one. It is still missed if it is first stored outside the samples |
+| Through a pointer in a message | Only samples searched messages | Every task does. That case has no test in the suite |
+
+A sound kernel that used a corner of a 16 MiB work array had all of it cleared, which took 251 µs a task instead of 44, and 16 MiB a core. It is now hashed instead.

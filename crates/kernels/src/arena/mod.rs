@@ -31,6 +31,9 @@ const REGION_BYTES: usize = ARENA_BYTES / REGIONS;
 const MOAT_BYTES: usize = 8 << 32;
 /// Each region begins this much later in its page, or a tile's fields would compete for cache sets.
 const STAGGER_BYTES: usize = 33 * FENCE_BYTES;
+/// And up to 31 times this much later in all. A row's index that is far out, such as that of a NaN,
+/// leads a multiple of 16 GiB away, where another field's same tile must not lie.
+const SHIFT_BYTES: usize = 512 << 20;
 /// Each block has this much room before it and after it, which belongs to nothing else. It is a
 /// cache line, so no two cores share one.
 pub const FENCE_BYTES: usize = 64;
@@ -75,6 +78,11 @@ pub fn existing() -> Option<&'static Arena> {
 pub fn region_bit(address: usize) -> u32 {
     let arena = existing().filter(|arena| arena.has_address(address));
     arena.map_or(0, |arena| 1 << ((address - arena.start) / REGION_BYTES))
+}
+
+/// Where the blocks of this region begin. The shifts of neighbouring regions differ most.
+fn first_page(region: usize) -> usize {
+    region * REGION_BYTES + MOAT_BYTES + region * 13 % REGIONS * SHIFT_BYTES
 }
 
 /// Gives a forked child a private mapping of the fields, so that it cannot change its parent's.
@@ -144,8 +152,7 @@ impl Arena {
         }
         let start = room.expose_provenance().next_multiple_of(HUGE_PAGE_BYTES);
         let regions = std::array::from_fn(|nth| {
-            let first = nth * REGION_BYTES + MOAT_BYTES + nth * STAGGER_BYTES;
-            Space::new(first..(nth + 1) * REGION_BYTES).into()
+            Space::new(first_page(nth) + nth * STAGGER_BYTES..(nth + 1) * REGION_BYTES).into()
         });
         let arena = Self { file, start, regions };
         arena.map(start, PROT_READ | PROT_WRITE, MAP_SHARED)?;
@@ -208,7 +215,7 @@ impl Arena {
         let mut spaces = (wanted..REGIONS).chain(0..wanted).map(|it| self.regions[it].lock());
         let ((extent, new), space) = spaces.find_map(|mut it| Some((it.take(whole)?, it)))?;
         // A region's first page stays small, so that a small job takes little memory. So does spare room.
-        let second = extent.start / REGION_BYTES * REGION_BYTES + MOAT_BYTES + HUGE_PAGE_BYTES;
+        let second = first_page(extent.start / REGION_BYTES) + HUGE_PAGE_BYTES;
         let needed = (extent.start + len + 1).next_multiple_of(HUGE_PAGE_BYTES);
         let huge = new.start.max(second)..new.end.min(needed);
         // The next block may share the last page, and Linux gives up on a page that is in use.

@@ -13,7 +13,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-use super::leftovers::ARE_CLEARED;
+use super::guard::must_clear;
 
 /// Noting a block of this size costs little beside using it.
 const LARGE_BYTES: usize = 64 << 10;
@@ -201,7 +201,7 @@ fn forget(address: *mut c_void) {
 
 unsafe extern "C" fn malloc(bytes: usize) -> *mut c_void {
     // A noted block is cleared, since old pointers in it would be taken for the library's.
-    let is_cleared = OWNER.get().1 || ARE_CLEARED.get();
+    let is_cleared = OWNER.get().1 || must_clear(bytes);
     // SAFETY: both take any size.
     unsafe { if is_cleared { calloc(1, bytes) } else { note(libc::malloc(bytes), bytes) } }
 }
@@ -263,17 +263,23 @@ unsafe extern "C" fn clearing_realloc(address: *mut c_void, bytes: usize) -> *mu
     // SAFETY: the arguments are passed on. Each block is allocated, or else is null and has no size.
     unsafe {
         let (old, block) = (libc::malloc_usable_size(address), realloc(address, bytes));
-        if ARE_CLEARED.get() && libc::malloc_usable_size(block) > old {
+        if must_clear(bytes) && libc::malloc_usable_size(block) > old {
             block.byte_add(old).write_bytes(0, libc::malloc_usable_size(block) - old);
         }
         block
     }
 }
 
+/// A small block is cleared, or a later task could find its pointers just beyond a block of its own.
 unsafe extern "C" fn free(address: *mut c_void) {
     forget(address);
-    // SAFETY: the argument is passed on.
-    unsafe { libc::free(address) };
+    // SAFETY: the argument is passed on. The block is allocated, or else is null and has no size.
+    unsafe {
+        if let bytes @ 1..LARGE_BYTES = libc::malloc_usable_size(address) {
+            libc::explicit_bzero(address, bytes);
+        }
+        libc::free(address);
+    }
 }
 
 unsafe extern "C" fn getline(line: &mut *mut c_char, room: &mut usize, file: *mut c_void) -> isize {

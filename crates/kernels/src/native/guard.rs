@@ -130,6 +130,14 @@ pub fn hash_inputs() {
     }
 }
 
+/// Whether this thread's task needs so much memory cleared. It may be hashed instead.
+pub fn must_clear(bytes: usize) -> bool {
+    if bytes > leftovers::BLOCK_BYTES_MAX.get() {
+        hash_inputs();
+    }
+    ARE_CLEARED.get()
+}
+
 /// What one kernel's tasks have shown.
 pub struct Guard {
     /// The inputs that are not lent through the view, as in a [`Loan`].
@@ -230,6 +238,7 @@ impl Guard {
             && safe_bytes >= UNHASHED_BYTES_MIN.max(leftovers::stack_bytes() / 2);
         inputs.iter_mut().filter(|it| !skips || !is_safe(it)).for_each(Input::note_hash);
         ARE_CLEARED.set(skips);
+        leftovers::BLOCK_BYTES_MAX.set(4 * safe_bytes);
     }
 
     /// Returns whether this task is due for the checks that take too long for every one.
@@ -259,16 +268,23 @@ impl Guard {
 }
 
 /// Whether an output holds an address within one. Unless it `reads_all`, it reads only the types that
-/// are wide enough for an address, and are not floats.
+/// are wide enough for an address and are not floats, and messages. There, any in an output's region
+/// counts, since a pointer may be to an array's end, or be shifted to suit its indices.
 fn stores_address(task: &Task<'_>, reads_all: bool) -> bool {
     let Some(arena) = arena::existing() else { return false };
     let is_in_output = |word| task.writes.iter().any(|it| addresses(it).contains(&word));
-    let is_address = |word| arena.has_address(word) && is_in_output(word);
+    let regions = task.writes.iter().fold(0, |all, it| all | region_bit(it.as_ptr().addr()));
     task.launch.writes.iter().zip(&*task.writes).any(|(&field, output)| {
-        let is_wide =
-            matches!(task.schema.field(field).layout.dtype(), Some(Dtype::I64 | Dtype::U64));
+        let dtype = task.schema.field(field).layout.dtype();
+        let is_wide = matches!(dtype, None | Some(Dtype::I64 | Dtype::U64));
         let window = if reads_all || is_wide { task.window(field, output.len()) } else { 0..0 };
-        output[window].as_chunks().0.iter().map(|&it| usize::from_ne_bytes(it)).any(is_address)
+        let is_near = |word| is_wide && region_bit(word) & regions != 0;
+        let is_address = |word| arena.has_address(word) && (is_near(word) || is_in_output(word));
+        // An address may begin at any item.
+        let (bytes, item) = (&output[window], dtype.map_or(size_of::<usize>(), Dtype::bytes));
+        let starts = (0..size_of::<usize>().min(bytes.len())).step_by(item);
+        let mut words = starts.flat_map(|start| bytes[start..].as_chunks().0);
+        words.any(|&it| is_address(usize::from_ne_bytes(it)))
     })
 }
 

@@ -7,6 +7,7 @@
 use std::cell::Cell;
 
 use super::bundle::is_about_files;
+use super::guard::must_clear;
 use super::statics::is_mapped;
 
 /// The calls that this module makes need far less of the stack than this.
@@ -17,6 +18,8 @@ const SHALLOW_BYTES: usize = 32 << 10;
 thread_local! {
     /// Whether this thread's task must find no leftovers.
     pub static ARE_CLEARED: Cell<bool> = const { Cell::new(false) };
+    /// To clear more than this at once would take longer than to hash that task's inputs.
+    pub static BLOCK_BYTES_MAX: Cell<usize> = const { Cell::new(0) };
     /// The lowest address of its stack, where that can be cleared.
     static LIMIT: Option<usize> = find_limit().filter(|_| cfg!(target_arch = "x86_64"));
     /// No page of the stack below this address held anything when the thread had had so many page
@@ -52,7 +55,9 @@ pub fn clear_stack() {
         if faults() != USED.get().1 {
             measure(0);
         }
-        clear_down_to(USED.get().0);
+        if must_clear(stack_bytes()) {
+            clear_down_to(USED.get().0);
+        }
     }
 }
 
