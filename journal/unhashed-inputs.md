@@ -79,3 +79,12 @@ Each of these gave a wrong answer with no error, where 82057b98 failed the job. 
 | Through a pointer in a message | Only samples searched messages | Every task does. That case has no test in the suite |
 
 A sound kernel that used a corner of a 16 MiB work array had all of it cleared, which took 251 µs a task instead of 44, and 16 MiB a core. It is now hashed instead.
+
+## Why it is off by default
+
+The contract says that a task which changes one of its inputs fails the job, through any pointer. After the changes above, the tester still had two writes that pass silently here and fail the job in 82057b98:
+one through a stale pointer beyond a large or reallocated block, and one through an address that was first stored in a field of bytes outside the samples. A wild index can also hit an input by chance.
+Each of the first two could be closed at some cost, but the list of places where an address can hide has no end, and five were found in half an hour. No gain in speed may weaken a promise of safety.
+
+So inputs are hashed unless `STENCIL_SKIP_INPUT_HASHES=1` is set, and the default build has the times of the column "The quicker hash for all". It gains only by the pool of halo buffers.
+What stands in the way is that without protection keys, an input's writable address stays valid while another task reads it. With keys, skipping could be the default wherever the processor has them.

@@ -36,8 +36,11 @@ int look(stencil_task *task) {{
 """
 
 
-@pytest.fixture
-def worker(tmp_path: Path) -> Iterator[Path]:
+@pytest.fixture(params=["0", "1"], ids=["hashed", "skipping hashes"])
+def worker(
+    tmp_path: Path, request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch
+) -> Iterator[Path]:
+    monkeypatch.setenv("STENCIL_SKIP_INPUT_HASHES", request.param)
     with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
         yield cluster.folder
 

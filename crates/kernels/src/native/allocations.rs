@@ -13,7 +13,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-use super::guard::must_clear;
+use super::guard::{MAY_SKIP, must_clear};
 
 /// Noting a block of this size costs little beside using it.
 const LARGE_BYTES: usize = 64 << 10;
@@ -275,7 +275,7 @@ unsafe extern "C" fn free(address: *mut c_void) {
     forget(address);
     // SAFETY: the argument is passed on. The block is allocated, or else is null and has no size.
     unsafe {
-        if let bytes @ 1..LARGE_BYTES = libc::malloc_usable_size(address) {
+        if *MAY_SKIP && let bytes @ 1..LARGE_BYTES = libc::malloc_usable_size(address) {
             libc::explicit_bzero(address, bytes);
         }
         libc::free(address);

@@ -1,6 +1,7 @@
 //! Fails a task that changes one of its inputs (`journal/input-guard.md`).
 //!
-//! An input is hashed before and after its task, unless the task can have no writable address for it:
+//! Each input is hashed before and after its task. With [`MAY_SKIP`], one is left out if the task should
+//! have no writable address for it:
 //!
 //! - A worker lends it through the arena's read-only view. A store there has it hashed, opens the view
 //!   and proceeds. So a kernel that only stores back what was there passes, as Fortran's copy-out must.
@@ -13,7 +14,7 @@ use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{LazyLock, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use crossbeam_utils::CachePadded;
 use stencil_model::{Buffer, Dtype, KernelError, Task};
@@ -34,6 +35,11 @@ const REVIEW_INTERVAL: u64 = 1021;
 /// Faults beyond this many are no stores, but a jump into the data.
 const FAULTS_MAX: u32 = 100_000;
 
+/// Whether hashes may be skipped. Memory-bound kernels then take 0.6 to 0.8 of the time. It is off by default,
+/// since a few stray writes that hashing catches then pass. Turn it on for a model that has run cleanly without
+/// it (`journal/unhashed-inputs.md`).
+pub static MAY_SKIP: LazyLock<bool> =
+    LazyLock::new(|| std::env::var_os("STENCIL_SKIP_INPUT_HASHES").is_some_and(|it| it == "1"));
 /// The inputs of each thread's task. These locks are the standard library's, which never allocate,
 /// and no thread holds one while it runs a kernel. So the handler may take them.
 static RUNNING: ThreadLocal<CachePadded<Mutex<Vec<Input>>>> = ThreadLocal::new();
@@ -176,14 +182,14 @@ impl Guard {
         // A library may have installed a handler of its own, which would take a store for a crash.
         if is_reviewed && replace_handler(None).sa_sigaction != on_fault as *const () as usize {
             self.writable.store(u64::MAX, Relaxed);
-        } else if is_reviewed {
+        } else if is_reviewed && *MAY_SKIP {
             leftovers::shrink_stack();
         }
         let has_address = task.params.iter().any(|it| region_bit(it.f64() as usize) != 0);
-        let may_skip = !is_reviewed && !has_address && !HAS_STORED_ADDRESS.load(Relaxed);
-        self.lend(task, listed.0, may_skip);
+        let is_watching = *MAY_SKIP && !HAS_STORED_ADDRESS.load(Relaxed);
+        self.lend(task, listed.0, is_watching && !is_reviewed && !has_address);
         let outcome = run(task);
-        if stores_address(task, is_reviewed) {
+        if is_watching && stores_address(task, is_reviewed) {
             HAS_STORED_ADDRESS.store(true, Relaxed);
         }
         let changed = self.take_back(listed.0);
