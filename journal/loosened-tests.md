@@ -35,3 +35,28 @@ It ran nothing. **Four changes left less checked than before, and the audit's tw
 | 3 | Made. The forced start still stalls for 102 s, and is `leader/forced_start_on_a_slow_network`. Seed 111007566 passes |
 | 4 | Made. The commands are those of `stencil-lab`. Their unit tests pass, but they were not run on separate machines |
 | 5, 6 | Made, and only linted. No audit has run since |
+
+## The tests that changed after 82057b98
+
+An independent tester (a model), who wrote none of them, read every change to an existing test, apart from those of `crates/checkpoint`.
+
+| Change | Verdict |
+|---|---|
+| `test_upgrades.py` and `test_earlier_cluster.py` go through exports | Rightly changed: such a job can now only be exported. They want the same answers, records and digest, and also that a refusal changes no file. The first no longer skips on another compiler. Its refusals of edited scripts went with the reruns that they tested |
+| The test of a library that an earlier release built is deleted | Rightly, with its code. One of a rerun lost its earlier release's case too |
+| Three MPI tests no longer want a refusal over a missing output that no rank uses | Rightly changed. Two want it over a changed one, and the ranks of the third now read theirs. `test_mpi_archives.py` has the refusal for each kind of use, and replaces the deleted script of that known issue |
+| `test_nor_does_the_script_archive_one` wants exit code 0 | Stricter: the same archives, and no refusal |
+| Cancelling in a second job, five kills, own folders | They assert the same, and are strict expected failures, since their fixes are held back. The half of the last that still holds has its own test |
+| The other new expected failures: later jobs, files in exports, forcings' levels, launches with numbers, common libraries | The same. Each names a known issue. None of those tests was in 82057b98 |
+| `test_mpi_folders.py` is an expected failure that is not strict | **Weaker, with need.** Its fix is held back, and the bug is a race that a run may miss. It guards nothing until then |
+| Two expected failures raise other errors: a log of one partition, and a global plugin | Rightly changed: the bugs show otherwise with those fixes held back. The bodies are the same |
+| Twelve expected failures must now pass | Stricter. That of radians has eight cases for one |
+| `test_a_third_is_not_left_without_their_calls` wants an answer, and no refusal | Rightly changed: the libraries no longer share the copy that refused. The third's own call is tested beside it |
+| Five tests pass `overwrite=True` | Rightly changed. Each resumes into a finished run's output, with fewer steps or other results. They check the same records, and the refusal has new tests |
+| `conftest.py`: the shared cluster's failure timeout is 30 s | As strict. Tests that harm a machine have their own clusters, with the default |
+| `conftest.py`: restart points are spaced by steps | **Narrower, with need.** No test depends on the clock for its points, but the default spacing is left to `test_spacing_of_points.py` |
+| `conftest.py`: `--part`; `support.py`: `cancel_all` | As strict. A test shows that the parts make the whole, and only jobs that are over are no longer cancelled |
+| The script of the rank that sleeps asks for up to 120 s | As strict: it now wants that rank and no other, and rank 0 may be late |
+| The controller's fake stores, the dashboard's fake loads, and the listing of formats | They follow changed messages, and assert the same or more |
+
+No change was weaker without need.
