@@ -135,6 +135,9 @@ impl Handler for Guard {
             return self.0.answer(call, |_, _| Answer::Proceed);
         }
         let access = match call.access {
+            Access::Remove if self.0.lock().lets_clear(&call.path.to_string_lossy()) => {
+                return Answer::Proceed;
+            }
             Access::MoveAway | Access::Remove => FileAccess::Remove,
             Access::Replace => FileAccess::Replace,
             _ => return Answer::Proceed,
@@ -159,6 +162,8 @@ struct Uses {
     updated_in_place: BTreeSet<String>,
     /// The logs with lines from after the export that the script has read. It may cut those back.
     overgrown: BTreeSet<String>,
+    /// The export's scratch files that the set-up has used, each with whether it began by removing it.
+    scratch: BTreeMap<String, bool>,
 
     jobs: Vec<Weak<FileWatch>>,
     fences: Vec<Arc<Fence>>,
@@ -260,9 +265,22 @@ impl Uses {
         self.watches().chain(self.before_job.iter().cloned())
     }
 
+    fn is_scratch(&self, path: &str) -> bool {
+        self.protectors().any(|it| it.is_scratch(path))
+    }
+
+    /// Whether the set-up may remove `path` for now, with no note of that. It may not if it has read
+    /// the file, since it may have archived or merged what would then come back.
+    fn lets_clear(&mut self, path: &str) -> bool {
+        self.is_scratch(path)
+            && *self.scratch.entry(path.into()).or_insert_with(|| TOOLS.keep_scratch(path))
+    }
+
     fn endangers_export(&self, path: &str, access: FileAccess) -> bool {
-        self.protectors().any(|it| it.endangers_export(path, access))
-            && !self.changes.iter().any(|(it, change)| change.is_new && it == path)
+        let is_cleared = self.scratch.get(path) == Some(&true) && self.is_scratch(path);
+        is_cleared && access >= FileAccess::Update
+            || self.protectors().any(|it| it.endangers_export(path, access))
+                && !self.changes.iter().any(|(it, change)| change.is_new && it == path)
     }
 
     /// It also warns, since a script that clears a folder often ignores errors.
@@ -300,6 +318,9 @@ impl Uses {
         if access == FileAccess::Read && self.protectors().any(is_overgrown) {
             self.overgrown.insert(path.into());
         }
+        if access == FileAccess::Read && self.is_scratch(path) {
+            self.scratch.entry(path.into()).or_default();
+        }
         self.early.note(path, TrailUse::Of(access));
         self.jobs.retain(|it| it.upgrade().inspect(|watch| watch.note(path, access)).is_some());
         if access >= FileAccess::Update {
@@ -326,6 +347,7 @@ impl Uses {
         let access = match call.access {
             Access::List if self.excused.remove(path) => return Answer::Proceed,
             Access::List => FileAccess::Look,
+            Access::Remove if self.lets_clear(path) => return Answer::Proceed,
             Access::MoveAway | Access::Remove => FileAccess::Remove,
             _ if call.path.is_dir() && !call.path.is_symlink() => return Answer::Proceed,
             Access::Look | Access::Adjust => FileAccess::Look,
@@ -617,6 +639,16 @@ impl Files {
 
     fn set_aside(&self) -> BTreeMap<String, PathBuf> {
         self.shared.lock().aside.links.clone()
+    }
+
+    /// Call it before Python code removes `path`. Says whether that needs no other check.
+    fn lets_clear(&self, path: &str) -> bool {
+        self.shared.lock().lets_clear(path)
+    }
+
+    /// Call it as the process ends, which may be in the middle of its set-up.
+    fn put_scratch_back(&self) {
+        self.shared.lock().scratch.keys().for_each(|path| TOOLS.put_scratch_back(path));
     }
 
     fn drop_set_aside(&self) {

@@ -232,6 +232,7 @@ def _lift_fences_of_handled_errors() -> None:
 
 @atexit.register
 def _clean_up() -> None:
+    _files.put_scratch_back()
     _files.remove_gates()
     drop_set_aside()
 
@@ -496,6 +497,8 @@ def _on_use(
     # An observer sees whether a library really opens the file for updating.
     is_change = access not in ("look", "list", "read", *["update"] * _files.is_observed)
     _pass_fences(path, is_change)
+    if event == "os.remove" and _files.lets_clear(path):
+        return
     left_behind.before_use(path, access)
     if access not in ("list", "remove") and os.path.isdir(path) and not os.path.islink(path):
         return

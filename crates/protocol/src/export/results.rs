@@ -115,6 +115,15 @@ impl Description {
         lines.filter_map(|it| it.strip_prefix(REWRITTEN)).collect()
     }
 
+    /// Those of them that no task has used before it wrote them, nor any launch of the set-up.
+    pub fn possible_scratch(&self) -> BTreeSet<&str> {
+        let mut paths = self.rewritten_results();
+        let of_set_up = self.results_of_set_up();
+        self.paths_read_by_tasks().for_each(|it| _ = paths.remove(it));
+        paths.retain(|it| of_set_up.of_set_up(it).is_none());
+        paths
+    }
+
     /// The paths of which it says what its tasks had found there.
     pub fn paths_read_by_tasks(&self) -> impl Iterator<Item = &str> {
         let lines = self.kernels.get(LOAD_KERNEL).into_iter().flatten();

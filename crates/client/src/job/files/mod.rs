@@ -19,6 +19,7 @@ mod marks;
 mod names;
 mod notes;
 mod reruns;
+mod scratch;
 mod spared;
 mod trail;
 mod updates;
@@ -547,8 +548,15 @@ impl Job {
 
     /// The same for the results that its export names.
     pub(super) fn review_exported_results(&self) {
-        if self.origin().is_some() && !self.is_behind_export() {
-            self.files.watch.release_exported_results();
+        let Files { watch, tools, .. } = &self.files;
+        if self.origin().is_none() || self.is_before_exported_loop() {
+            return;
+        }
+        if !(self.is_behind_export() && watch.is_in_set_up()) {
+            watch.take_scratch().iter().for_each(|path| tools.put_scratch_back(path));
+        }
+        if !self.is_behind_export() {
+            watch.release_exported_results();
         }
     }
 

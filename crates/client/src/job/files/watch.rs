@@ -28,6 +28,8 @@ pub struct FileWatch {
     has_new_unobserved_code: AtomicBool,
     pub(super) exported: Exported,
     exported_results: Mutex<ExportedResults>,
+    /// Those of them that the set-up may remove, until that is over.
+    scratch: Mutex<BTreeSet<String>>,
     pub(super) exported_versions: ExportedVersions,
     pub(super) inherited: Inherited,
     pub(super) trail: Trail,
@@ -130,11 +132,22 @@ impl FileWatch {
     /// Protects these in place of any others.
     pub fn protect(&self, results: Results) {
         let exported = results.iter().filter_map(|(path, kind)| match *kind {
-            ResultKind::Exported(maker) => Some((path.clone(), maker)),
+            ResultKind::Exported(maker, _) => Some((path.clone(), maker)),
             _ => None,
         });
         *self.exported_results.lock() = exported.collect();
+        let scratch = results.iter().filter(|it| matches!(it.1, ResultKind::Exported(_, true)));
+        *self.scratch.lock() = scratch.map(|it| it.0.clone()).collect();
         *self.results.lock() = results;
+    }
+
+    /// Whether the set-up may remove this result of the export, once a link to it is kept.
+    pub fn is_scratch(&self, path: &str) -> bool {
+        self.scratch.lock().contains(path)
+    }
+
+    pub(super) fn take_scratch(&self) -> BTreeSet<String> {
+        std::mem::take(&mut self.scratch.lock())
     }
 
     pub(super) fn release_results(&self) {
@@ -176,7 +189,7 @@ impl FileWatch {
         }
         let is_below = |kind| folders_above(path).any(|it| results.get(it) == Some(&kind));
         let is_result = |it: &_| {
-            !matches!(it, ResultKind::Exempt | ResultKind::Rewritten(_) | ResultKind::Exported(_))
+            !matches!(it, ResultKind::Exempt | ResultKind::Rewritten(_) | ResultKind::Exported(..))
         };
         let inside = format!("{path}/");
         let later = results.range::<str, _>((Bound::Included(&*inside), Bound::Unbounded));

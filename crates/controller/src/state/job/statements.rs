@@ -98,10 +98,14 @@ impl Job {
                 results.entry(path).or_insert(ResultKind::Rewritten(version));
             }
         }
+        let origin = self.exports.origin.as_ref();
+        let scratch =
+            origin.map(|it| it.contents.description.possible_scratch()).unwrap_or_default();
         for (path, maker) in self.exported_results() {
+            let is_scratch = scratch.contains(&*path);
             let kind = results.entry(path).or_insert(ResultKind::Exempt);
             if *kind == ResultKind::Exempt {
-                *kind = ResultKind::Exported(maker);
+                *kind = ResultKind::Exported(maker, is_scratch);
             }
         }
         results
