@@ -81,3 +81,14 @@ def test_nor_a_step_that_asks_first(run: Run, cluster: Cluster, tmp_path: Path, 
     run(parts, "die3", code=9)
     move_on(cluster, tmp_path)
     assert run(parts)[0] == "6 2"
+
+
+@with_state
+def test_a_rerun_of_the_resumed_job_may_not(run: Run, cluster: Cluster, tmp_path: Path) -> None:  # noqa: F811
+    """Its predecessor's tasks may still be running."""
+    parts = PARTS | {"kernel": f"u += 1; {BEST}", "set_up": UNMENDED + CLEAR}
+    run(parts, "die3", code=9)
+    move_on(cluster, tmp_path)
+    run(parts, "die5", code=9)
+    assert DENIED in run(parts, code=3)[1]
+    assert run(parts, "mended")[0] == "6 2"

@@ -272,8 +272,8 @@ impl Uses {
     /// Whether the set-up may remove `path` for now, with no note of that. It may not if it has read
     /// the file, since it may have archived or merged what would then come back.
     fn lets_clear(&mut self, path: &str) -> bool {
-        self.is_scratch(path)
-            && *self.scratch.entry(path.into()).or_insert_with(|| TOOLS.keep_scratch(path))
+        let keep = || TOOLS.keep_scratch(path).is_some();
+        self.is_scratch(path) && *self.scratch.entry(path.into()).or_insert_with(keep)
     }
 
     fn endangers_export(&self, path: &str, access: FileAccess) -> bool {
@@ -646,12 +646,8 @@ impl Files {
         self.shared.lock().lets_clear(path)
     }
 
-    /// Call it as the process ends, which may be in the middle of its set-up.
-    fn put_scratch_back(&self) {
-        self.shared.lock().scratch.keys().for_each(|path| TOOLS.put_scratch_back(path));
-    }
-
     fn drop_set_aside(&self) {
+        self.shared.lock().scratch.keys().for_each(|path| TOOLS.put_scratch_back(path));
         self.shared.lock().aside.clear();
     }
 

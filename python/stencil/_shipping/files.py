@@ -232,7 +232,6 @@ def _lift_fences_of_handled_errors() -> None:
 
 @atexit.register
 def _clean_up() -> None:
-    _files.put_scratch_back()
     _files.remove_gates()
     drop_set_aside()
 
@@ -328,7 +327,7 @@ def set_aside() -> dict[str, Path]:
 
 
 def drop_set_aside() -> None:
-    """Completes those removals."""
+    """Completes those removals, and undoes those of the tasks' scratch files."""
     _files.drop_set_aside()
 
 

@@ -117,11 +117,9 @@ impl Description {
 
     /// Those of them that no task has used before it wrote them, nor any launch of the set-up.
     pub fn possible_scratch(&self) -> BTreeSet<&str> {
-        let mut paths = self.rewritten_results();
         let of_set_up = self.results_of_set_up();
-        self.paths_read_by_tasks().for_each(|it| _ = paths.remove(it));
-        paths.retain(|it| of_set_up.of_set_up(it).is_none());
-        paths
+        let unread = &self.rewritten_results() - &self.paths_read_by_tasks().collect();
+        unread.into_iter().filter(|it| of_set_up.of_set_up(it).is_none()).collect()
     }
 
     /// The paths of which it says what its tasks had found there.

@@ -549,14 +549,12 @@ impl Job {
     /// The same for the results that its export names.
     pub(super) fn review_exported_results(&self) {
         let Files { watch, tools, .. } = &self.files;
-        if self.origin().is_none() || self.is_before_exported_loop() {
-            return;
+        if !(self.is_before_exported_loop() || self.is_behind_export() && watch.is_in_set_up()) {
+            let exported = std::mem::take(&mut *watch.scratch.lock());
+            exported.keys().for_each(|it| tools.put_scratch_back(it));
         }
-        if !(self.is_behind_export() && watch.is_in_set_up()) {
-            watch.take_scratch().iter().for_each(|path| tools.put_scratch_back(path));
-        }
-        if !self.is_behind_export() {
-            watch.release_exported_results();
+        if self.origin().is_some() && !self.is_behind_export() {
+            self.files.watch.release_exported_results();
         }
     }
 

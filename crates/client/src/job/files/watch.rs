@@ -28,8 +28,8 @@ pub struct FileWatch {
     has_new_unobserved_code: AtomicBool,
     pub(super) exported: Exported,
     exported_results: Mutex<ExportedResults>,
-    /// Those of them that the set-up may remove, until that is over.
-    scratch: Mutex<BTreeSet<String>>,
+    /// Until the set-up is over, whether it may remove each. A killed driver's may have removed any.
+    pub(super) scratch: Mutex<BTreeMap<String, bool>>,
     pub(super) exported_versions: ExportedVersions,
     pub(super) inherited: Inherited,
     pub(super) trail: Trail,
@@ -132,22 +132,17 @@ impl FileWatch {
     /// Protects these in place of any others.
     pub fn protect(&self, results: Results) {
         let exported = results.iter().filter_map(|(path, kind)| match *kind {
-            ResultKind::Exported(maker, _) => Some((path.clone(), maker)),
+            ResultKind::Exported(maker, is_scratch) => Some((path, maker, is_scratch)),
             _ => None,
         });
-        *self.exported_results.lock() = exported.collect();
-        let scratch = results.iter().filter(|it| matches!(it.1, ResultKind::Exported(_, true)));
-        *self.scratch.lock() = scratch.map(|it| it.0.clone()).collect();
+        *self.scratch.lock() = exported.clone().map(|it| (it.0.clone(), it.2)).collect();
+        *self.exported_results.lock() = exported.map(|it| (it.0.clone(), it.1)).collect();
         *self.results.lock() = results;
     }
 
     /// Whether the set-up may remove this result of the export, once a link to it is kept.
     pub fn is_scratch(&self, path: &str) -> bool {
-        self.scratch.lock().contains(path)
-    }
-
-    pub(super) fn take_scratch(&self) -> BTreeSet<String> {
-        std::mem::take(&mut self.scratch.lock())
+        self.scratch.lock().get(path) == Some(&true)
     }
 
     pub(super) fn release_results(&self) {

@@ -1,5 +1,6 @@
 //! Takes a driver's statements, and tells one that is run again what came before it.
 
+use stencil_model::results::is_past_set_up;
 use stencil_model::{Failure, ModelError, Statement, StatementId, Structure};
 use stencil_protocol::MachineName;
 use stencil_protocol::client::{
@@ -98,11 +99,12 @@ impl Job {
                 results.entry(path).or_insert(ResultKind::Rewritten(version));
             }
         }
-        let origin = self.exports.origin.as_ref();
-        let scratch =
-            origin.map(|it| it.contents.description.possible_scratch()).unwrap_or_default();
+        // Once the export is loaded, an earlier driver's tasks may be using its scratch files.
+        let is_loaded = is_past_set_up(self.history.head_structure.schema());
+        let origin = self.exports.origin.as_ref().filter(|_| !is_loaded);
+        let scratch = origin.map(|it| it.contents.description.possible_scratch());
         for (path, maker) in self.exported_results() {
-            let is_scratch = scratch.contains(&*path);
+            let is_scratch = scratch.as_ref().is_some_and(|it| it.contains(&*path));
             let kind = results.entry(path).or_insert(ResultKind::Exempt);
             if *kind == ResultKind::Exempt {
                 *kind = ResultKind::Exported(maker, is_scratch);
