@@ -578,6 +578,8 @@ So a case that a file says remains may have ended, and a script that it names in
 - [The older checkpoint could not be exported, since its record lacked a page](refuge-lacks-a-page.md)
 - [A durable machine lost the copy that a repair had given it](repaired-durable-copy-is-dropped.md)
 - [A rerun added records and rows twice](rerun-adds-records-twice.md)
+- [A rerun finds a file that its earlier run made later (open)](rerun-finds-a-later-file.md)
+- [A woken worker's call can pass a closed gate on a network file system (open)](fence-on-network-file-systems.md)
 - [The rerun of a finished job could not write its own answer again](rerun-may-not-write-its-answer.md)
 - [Lines for a program's input were lost with the skipped steps](restart-point-skips-piped-lines.md)
 - [A resume's tasks read an input that the exported script had gone on to replace](resume-reads-a-later-input.md)

@@ -77,7 +77,9 @@ def test_nor_does_a_kill_in_the_set_up(run: Run, cluster: Cluster, tmp_path: Pat
 @with_state
 def test_nor_a_step_that_asks_first(run: Run, cluster: Cluster, tmp_path: Path, look: str) -> None:  # noqa: F811
     asks = "assert step < 3 or os.path.exists('out/best')"
-    parts = PARTS | ({"body": asks} if look == "script" else {"kernel": f"{asks}; {SCRATCH}; {BEST}"})
+    parts = PARTS | (
+        {"body": asks} if look == "script" else {"kernel": f"{asks}; {SCRATCH}; {BEST}"}
+    )
     run(parts, "die3", code=9)
     move_on(cluster, tmp_path)
     assert run(parts)[0] == "6 2"

@@ -134,17 +134,14 @@ impl Handler for Guard {
         if call.access.is_change() && !self.0.lock().fences.is_empty() {
             return self.0.answer(call, |_, _| Answer::Proceed);
         }
+        let (mut uses, path) = (self.0.lock(), call.path.to_string_lossy());
         let access = match call.access {
-            Access::Remove if self.0.lock().lets_clear(&call.path.to_string_lossy()) => {
-                return Answer::Proceed;
-            }
+            Access::Remove if uses.lets_clear(&path) => return Answer::Proceed,
             Access::MoveAway | Access::Remove => FileAccess::Remove,
             Access::Replace => FileAccess::Replace,
             _ => return Answer::Proceed,
         };
-        let mut uses = self.0.lock();
-        let denial = uses.denial(&call.path.to_string_lossy(), access);
-        denial.map_or(Answer::Proceed, |why| uses.deny(why))
+        uses.denial(&path, access).map_or(Answer::Proceed, |why| uses.deny(why))
     }
 
     fn spares(&mut self, path: &Path) -> bool {
@@ -274,6 +271,10 @@ impl Uses {
     fn lets_clear(&mut self, path: &str) -> bool {
         let keep = || TOOLS.keep_scratch(path).is_some();
         self.is_scratch(path) && *self.scratch.entry(path.into()).or_insert_with(keep)
+    }
+
+    fn put_scratch_back(&mut self) {
+        std::mem::take(&mut self.scratch).keys().for_each(|path| TOOLS.put_scratch_back(path));
     }
 
     fn endangers_export(&self, path: &str, access: FileAccess) -> bool {
@@ -647,7 +648,7 @@ impl Files {
     }
 
     fn drop_set_aside(&self) {
-        self.shared.lock().scratch.keys().for_each(|path| TOOLS.put_scratch_back(path));
+        self.shared.lock().put_scratch_back();
         self.shared.lock().aside.clear();
     }
 
@@ -738,6 +739,7 @@ impl Files {
         let mut uses = self.shared.lock();
         uses.changes.iter_mut().for_each(|(_, it)| (it.is_lost, it.is_new) = (false, false));
         uses.early = EarlyUses::default();
+        uses.put_scratch_back();
         if uses.has_opened_protected_job {
             uses.finished = None;
         }

@@ -4,24 +4,22 @@
 //! set-up finds it gone and the steps find it there, as both did in an unbroken run.
 
 use std::fs;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use xxhash_rust::xxh3::xxh3_128;
+use super::marks::{make_folder, place_of_mark};
+use super::{FileTools, folder_of};
 
-impl super::FileTools {
-    /// It follows from the path alone, so that a killed driver's successor finds it.
+impl FileTools {
+    /// It follows from the path alone, so that a killed driver's successor finds it. It may
+    /// not lie in the folder that is being cleared.
     fn place_for_scratch(self, path: &str) -> Option<PathBuf> {
-        let folder = Path::new(path).parent()?;
-        let store = (self.marks)(folder).filter(|it| !it.starts_with(folder))?;
-        Some(store.join(format!("scratch-{:032x}", xxh3_128(path.as_bytes()))))
+        place_of_mark(self.marks, "scratch", path).filter(|it| !it.starts_with(folder_of(path)))
     }
 
     /// Call it before `path` is removed. Unless it gives `None`, the file can be put back.
     pub fn keep_scratch(self, path: &str) -> Option<()> {
         let kept = self.place_for_scratch(path)?;
-        _ = fs::DirBuilder::new().mode(0o700).create(kept.parent()?);
-        fs::hard_link(path, kept).ok()
+        make_folder(kept.parent()?).and_then(|()| fs::hard_link(path, &kept)).ok()
     }
 
     /// Puts that file back, if one is kept. It replaces no other.

@@ -104,10 +104,9 @@ impl Job {
         let origin = self.exports.origin.as_ref().filter(|_| !is_loaded);
         let scratch = origin.map(|it| it.contents.description.possible_scratch());
         for (path, maker) in self.exported_results() {
-            let is_scratch = scratch.as_ref().is_some_and(|it| it.contains(&*path));
-            let kind = results.entry(path).or_insert(ResultKind::Exempt);
+            let kind = results.entry(path.clone()).or_insert(ResultKind::Exempt);
             if *kind == ResultKind::Exempt {
-                *kind = ResultKind::Exported(maker, is_scratch);
+                *kind = ResultKind::Exported(maker, scratch.iter().any(|it| it.contains(&*path)));
             }
         }
         results
