@@ -42,6 +42,7 @@ def test_it_resumes_twice(run: Run, cluster: Cluster, tmp_path: Path, how: str, 
 
 UNSOUND = {
     "a snapshot too": {"kernel": f"{SCRATCH}; {BEST}; Path(f'out/{{step}}').write_text('a')"},
+    "launches it": {"declared": "job.launch(lambda: np.save('out/u', 0))"},
     "writes it": {"declared": UNMENDED + "Path('out/best').write_text('none')"},
     "renames it": {"set_up": "[os.rename(it, it[4:]) for it in glob.glob('out/*')]; " + CLEAR},
     "archives it": {"set_up": "[shutil.copy(it, '.') for it in glob.glob('out/*')]; " + CLEAR},
@@ -59,8 +60,7 @@ def test_a_denial_loses_nothing(run: Run, cluster: Cluster, tmp_path: Path, case
     before = files()
     assert DENIED in run(PARTS | UNSOUND[case], code=3)[1]
     assert files() == before
-    mended = {"set_up": "pass", "declared": "pass"}
-    assert run(PARTS | UNSOUND[case] | mended)[0] == "6 2"
+    assert run(PARTS | UNSOUND[case] | {"set_up": "pass"}, "mended")[0] == "6 2"
 
 
 @with_state

@@ -273,10 +273,6 @@ impl Uses {
         self.is_scratch(path) && *self.scratch.entry(path.into()).or_insert_with(keep)
     }
 
-    fn put_scratch_back(&mut self) {
-        std::mem::take(&mut self.scratch).keys().for_each(|path| TOOLS.put_scratch_back(path));
-    }
-
     fn endangers_export(&self, path: &str, access: FileAccess) -> bool {
         let is_cleared = self.scratch.get(path) == Some(&true) && self.is_scratch(path);
         is_cleared && access >= FileAccess::Update
@@ -648,7 +644,7 @@ impl Files {
     }
 
     fn drop_set_aside(&self) {
-        self.shared.lock().put_scratch_back();
+        std::mem::take(&mut self.shared.lock().scratch).keys().for_each(|it| TOOLS.put_back(it));
         self.shared.lock().aside.clear();
     }
 
@@ -739,7 +735,7 @@ impl Files {
         let mut uses = self.shared.lock();
         uses.changes.iter_mut().for_each(|(_, it)| (it.is_lost, it.is_new) = (false, false));
         uses.early = EarlyUses::default();
-        uses.put_scratch_back();
+        std::mem::take(&mut uses.scratch).keys().for_each(|it| TOOLS.put_back(it));
         if uses.has_opened_protected_job {
             uses.finished = None;
         }

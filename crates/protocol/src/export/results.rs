@@ -115,11 +115,9 @@ impl Description {
         lines.filter_map(|it| it.strip_prefix(REWRITTEN)).collect()
     }
 
-    /// Those of them that no task has used before it wrote them, nor any launch of the set-up.
+    /// Those of them that no task has used before it wrote them.
     pub fn possible_scratch(&self) -> BTreeSet<&str> {
-        let of_set_up = self.results_of_set_up();
-        let unread = &self.rewritten_results() - &self.paths_read_by_tasks().collect();
-        unread.into_iter().filter(|it| of_set_up.of_set_up(it).is_none()).collect()
+        &self.rewritten_results() - &self.paths_read_by_tasks().collect()
     }
 
     /// The paths of which it says what its tasks had found there.

@@ -551,7 +551,7 @@ impl Job {
         let Files { watch, tools, .. } = &self.files;
         if !(self.is_before_exported_loop() || self.is_behind_export() && watch.is_in_set_up()) {
             let exported = std::mem::take(&mut *watch.scratch.lock());
-            exported.keys().for_each(|it| tools.put_scratch_back(it));
+            exported.keys().for_each(|it| tools.put_back(it));
         }
         if self.origin().is_some() && !self.is_behind_export() {
             self.files.watch.release_exported_results();

@@ -23,7 +23,7 @@ impl FileTools {
     }
 
     /// Puts that file back, if one is kept. It replaces no other.
-    pub fn put_scratch_back(self, path: &str) {
+    pub fn put_back(self, path: &str) {
         let Some(kept) = self.place_for_scratch(path).filter(|it| it.exists()) else { return };
         _ = Path::new(path).parent().map(fs::create_dir_all);
         if fs::hard_link(&kept, path).and_then(|()| fs::remove_file(&kept)).is_err() {

@@ -140,9 +140,11 @@ impl FileWatch {
         *self.results.lock() = results;
     }
 
-    /// Whether the set-up may remove this result of the export, once a link to it is kept.
+    /// Whether the set-up may remove this result of the export, once a link to it is kept. It may not
+    /// if its launches write that too, since they could be replayed after the file is back.
     pub fn is_scratch(&self, path: &str) -> bool {
         self.scratch.lock().get(path) == Some(&true)
+            && self.exported_results.lock().of_set_up(path).is_none()
     }
 
     pub(super) fn release_results(&self) {
