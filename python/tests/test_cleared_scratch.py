@@ -1,4 +1,4 @@
-"""A resumed set-up may clear its kernels' scratch files, and loses no result that looks like them."""
+"""A resumed set-up may clear its scratch files, and loses no result that looks like one."""
 
 from pathlib import Path
 
