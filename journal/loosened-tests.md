@@ -60,3 +60,11 @@ An independent tester (a model), who wrote none of them, read every change to an
 | The controller's fake stores, the dashboard's fake loads, and the listing of formats | They follow changed messages, and assert the same or more |
 
 No change was weaker without need.
+
+## With saves in pieces
+
+An independent tester (a model) read these. The simulator's saves, both scripted worlds and the listings' test are as strict as before. Three are not:
+
+- `spread.rs` bounds the load of the three main sets only, since the others are choices and carry no fixed share.
+- `transfer.rs` no longer bounds the copies on real stores from above, since a late one is sent twice. `routing.rs` wants exactly three where none is late.
+- The test of the ring's balancing went with that code, and has no successor.

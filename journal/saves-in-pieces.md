@@ -35,7 +35,10 @@ Each figure is the mean of six draws. The bound is the larger of the mean rate's
 
 Passing on is most of the gain. Second tries gain nothing among links that are merely uneven; they are for a slow or hung disk. Among equal machines a save takes 1.01 times the bound, and 1% more bytes are sent.
 
+## On stand-ins
 
+Sixteen stand-in machines on one busy host, with the recorded stolen times, uneven links and one slow disk: a paused save took 9.3 to 10.7 s, against 14.0 to 19.0 for 82057b98. That is four saves each, with an early build.
+With one disk of seven at 6 MB/s, goodput was 0.85, and 0.86 with sound disks, in one run each. That disk had halved 82057b98's.
 
 ## Wrong guesses
 
@@ -51,15 +54,35 @@ An independent tester (a model) found four more on real processes:
 - **A tiny piece set the typical time,** so every large one seemed late and was sent twice. That doubled the same save. Only pieces of at least half the mean size are timed now.
 - **Dropped transfers piled up on a slow disk,** 129 in 100 s, since it went on writing what each socket held. A dropped transfer now resets its connection, and the store looks for that before each chunk.
 
+The simulator then found that the number of main sets was counted with the machines that had been left off the ring, which made a worker panic on a ring of seven with one left off.
+
 ## What is left
 
 - **A slow link must carry its own state once.** At 60 MB/s that is 40 s. Only giving that machine fewer tiles, or fewer bytes, helps.
 - **Files and syncs still grow with fields,** since a pack has one field. The remedy is a pack with all the fields of a piece. Fields would be bundled by when they were last written, so that a bundle is inherited whole or not at all.
 - **The manifest names the seven stores that a pack could go to,** not the three that it went to. A new leader that must wait for a lost pack therefore names up to seven machines.
 - **A save beside the job still follows a clock,** and passes nothing on before its deadline. Packs whose reading is 30 s old are still read again at the end.
+- **Uneven states on small disks.** The ring is no longer ordered by size, so each disk gets its own state and a third of six neighbours'. Nobody has tried that with very uneven states.
 - **Nothing names a slow disk** that saves go round.
 
-## The question for separate machines
+## On separate machines
 
-Stand-ins have no tunnels on their cores and no crowded hosts. On 32 separate machines with 2.4 GB each, does a paused save take 0.6 of 82057b98's time, and how near is it to the bare prototype?
+**The question.** Stand-ins have no tunnels on their cores and no crowded hosts. On 32 separate machines with 2.4 GB each, does a paused save take 0.6 of 82057b98's time, and how near is it to the bare prototype?
 Does the main job's command print its table there, with the reference's digest? Fewer machines would seldom include a sick one.
+
+Three of the machines were controllers, and 29 were workers of 8 cores. The rows are in the order in which they ran, within 35 minutes. Each figure is the seconds from a save's order to its acknowledgement.
+
+| Run | Saves | Acknowledgement over the median machine's finish |
+|---|---|---|
+| 82057b98, saves only | 58, 68, 62, 42 | 1.5 to 2.7 |
+| Pieces, saves only | **30, 30, 25, 26** | 1.15 to 1.29 |
+| The bare prototype | 26 | |
+| Pieces, the main job | **27, 26, 34, 26, 34** | 1.11 to 1.37 |
+| 82057b98, the main job | 53, 47, 57, 54, 46 | 1.9 to 2.5 |
+| 82057b98, saves only | 70, 68 | 1.9 to 3.1 |
+| Pieces with the tester's fixes, saves only | **25, 30, 26** | 1.19 to 1.34 |
+
+The medians are 26.9 s and 57.3 s, a ratio of **0.47**, and 0.52 within the main job. That is 1.02 times the prototype, which ran once, and the worst save took 1.28 times its time.
+The median machine finished after 21 to 26 s, against 23 to 37. The acknowledgement came within 1.25 times that in seven saves of twelve. In the two that took 34 s, it followed the last byte by 2 and 5 s; we infer the second reading of packs that were 30 s old.
+All three runs of pieces and the main job of 82057b98 gave the reference's digest. Its two runs of saves only were stopped at their time limits, so they have none.
+[The table of where the time goes](where-the-time-goes.md#after-saves-in-pieces) has the main job.

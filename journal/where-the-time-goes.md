@@ -85,3 +85,40 @@ Halos lost almost no time to TCP's timeouts.
 | One quiet host: seven workers of four cores, with 16 MiB a tile | 0.797, 0.866, 0.843 | 80b0278: 0.814, 0.865, 0.865 |
 
 **So the main job is no faster than in commit 80b0278, five rounds earlier.** In the last row but one, 7 to 8% of the time was charged to `control`, against 1 to 3% for 80b0278. We did not find why. On another host that job gave 0.937, once.
+
+## After saves in pieces
+
+One pair in turn, on 32 shared virtual machines: three controllers, and 29 workers of 8 cores with 20 tiles of 119 MiB each (72 GB). The cap was 60 s, and one machine was cut off. Both gave the reference's digest.
+
+    bench/scoreboard.py run --hosts HOSTS --index N ... --rows main:3600 --seeds 81 --version new=... --version old=...
+
+| | 82057b98 | [Pieces](saves-in-pieces.md) |
+|---|---|---|
+| It took | 691 s | 564 s |
+| **Goodput,** of the workers' cores | **0.105** | **0.128** |
+| The same, with the controllers' 12 cores | 0.100 | 0.122 |
+| The tasks alone would need | 72 s | 72 s |
+| The limit: that, and five saves at the rate of the fastest | | 190 s if the job pauses for them, and 117 s if they overlap |
+| A step between saves: typical, and the slowest 1% | 87 ms, 162 | 80 ms, 149 |
+| Five saves | 257 s | 147 s |
+| No new commit around the failure | 96 s | 132 s |
+
+| Phase, in seconds | Half had finished | 90% | The last | Acknowledged | Why the last were last |
+|---|---|---|---|---|---|
+| 82057b98: saves | 23 to 27 | 35 to 38 | 42 to 52 | 46 to 57 | They sent 6 to 8 GB, most with 14 to 36% of their CPU stolen |
+| Pieces: save 1 | 24.7 | 25.8 | 26.6 | 27.3 | No tail |
+| Save 2 | 22.6 | 24.2 | 24.5 | 26.3 | No tail |
+| Save 3 | 25.6 | 30.3 | 31.4 | 33.5 | One had 21% stolen |
+| Save 4 | 22.6 | 24.6 | 24.8 | 26.1 | No tail |
+| Save 5 | 24.5 | 26.9 | 28.6 | 33.5 | Two had 22 and 30% stolen |
+| Recovery | 1.9 | 2.8 | 3.8 | | It had 33 partitions against 24, and 22% stolen |
+| A move of the balancer | 4.7 | 13.3 | 18.0 | | It had 31% stolen |
+
+| Share of all cores, up to the 90% | Computing | Sending | Stolen | Waiting | For what |
+|---|---|---|---|---|---|
+| Steps, by `stencil why` | 26% | 5% | 11% | **58%** | Halos and sums. Three machines caused the most, and the second of them had 42% stolen |
+| Saves, by `stencil why` | 0 to 5% | 62 to 73% | 14 to 19% | 9 to 20% | Links. A machine counts as sending while its own save lasts |
+
+**Saves no longer have much of a tail, and the steps are now most of the time.** The 4,277 steps that ran took about 370 s, against 86 s of tasks. So the next gain must come from leaving the sick machines.
+Saves go at the machines' mean rate, so only fewer bytes would shorten them. In both runs the cut came during the second save, which was thrown away with the minute before it.
+With pieces, a stopping move of 18 s also fell within the replay, which is why that stall was longer. One pair cannot show how much of the difference in steps is the machines' noise.

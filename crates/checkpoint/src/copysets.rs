@@ -47,6 +47,9 @@ pub struct Copysets {
     listed: Vec<Vec<Vec<u32>>>,
     #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
     cuts: Cuts,
+    /// How many machines at the end of `ring` hold nothing.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    outsiders: u32,
 }
 
 impl Copysets {
@@ -61,8 +64,15 @@ impl Copysets {
         ring.sort_by(|a, b| place(&a.0).cmp(&place(&b.0)));
         ring.dedup_by(|a, b| a.0 == b.0);
         let by_place = (0..ring.len() as u32).collect();
-        let (listed, cuts) = Default::default();
-        (!ring.is_empty()).then_some(Self { ring, by_place, is_striped: false, listed, cuts })
+        let (listed, cuts, outsiders) = Default::default();
+        (!ring.is_empty()).then_some(Self {
+            ring,
+            by_place,
+            is_striped: false,
+            listed,
+            cuts,
+            outsiders,
+        })
     }
 
     /// Whether each set has three machines.
@@ -125,6 +135,7 @@ impl Copysets {
         };
         let others = |owner| self.sets_at(owner).into_iter().skip(mains).filter(is_spread);
         let others = Vec::from_iter((0..domains.len()).map(|it| Vec::from_iter(others(it))));
+        self.outsiders = outsiders.len() as u32;
         self.ring.extend(outsiders);
         sets.resize(self.ring.len(), vec![Vec::new(); mains]);
         let weights = self.ring.iter().map(|(name, _)| u128::from(state_bytes(name)) + 1);
@@ -197,7 +208,7 @@ impl Copysets {
     }
 
     pub(crate) fn main_sets(&self) -> &'static [Offsets] {
-        match self.ring.len() {
+        match self.ring.len() - self.outsiders as usize {
             count if count < COPIES || (self.pieces() == 1 && !self.is_striped) => NEXT_TWO,
             ..7 => SMALL_RING_SETS,
             _ => MAIN_SETS,

@@ -91,6 +91,20 @@ fn the_copies_of_machines_whose_disks_are_avoided_are_shared_out() {
 }
 
 #[test]
+fn a_machine_that_is_left_off_a_ring_of_seven_has_all_its_main_sets() {
+    let mut world = World::new(7);
+    world.tell(0, &FromNode::NotStored(world.manifest.page(0), "the disk is full".into()));
+    let mut copysets = world.inventory.copysets(0).unwrap();
+    copysets.cut(large_state());
+    world.inventory.spread(&mut copysets, |_| 60);
+    world.manifest.mark_written(stencil_model::FieldId(0));
+    let (_, writes) =
+        world.manifest.begin(&copysets, [(&machine(0), crate::world::owned_by(0))], 0);
+    let write = writes[0].as_ref().unwrap();
+    assert_eq!((write.main_sets as usize, write.is_first_store_own), (write.sets.len(), false));
+}
+
+#[test]
 fn a_new_leader_spreads_the_copies_of_a_checkpoint_that_it_begins_at_once() {
     let mut world = World::of((0..5).map(|it| domain(it / 4, false)).collect());
     world.inventory = Inventory::new(0, Default::default());
