@@ -63,6 +63,7 @@ The simulator then found that the number of main sets was counted with the machi
 - **The manifest names the seven stores that a pack could go to,** not the three that it went to. A new leader that must wait for a lost pack therefore names up to seven machines.
 - **A save beside the job still follows a clock,** and passes nothing on before its deadline. Packs whose reading is 30 s old are still read again at the end.
 - **Uneven states on small disks.** The ring is no longer ordered by size, so each disk gets its own state and a third of six neighbours'. Nobody has tried that with very uneven states.
+- **A few equal, slow links are slower than with stripes.** On four machines with 120 MiB each and 100 Mbit/s, a save took 26 to 30 s against 23 to 24, and the first passed its limit of 30 s and was repeated. We did not find why. On seven at 30 Mbit/s it took 9.5 s against 7.4 to 8.3.
 - **Nothing names a slow disk** that saves go round.
 
 ## On separate machines

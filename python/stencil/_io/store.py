@@ -47,7 +47,7 @@ from stencil._io.workspace import (
 )
 from stencil._native import zarr_group
 from stencil._shipping.files import unobserved
-from stencil.errors import BadInput, Error
+from stencil.errors import BadInput, Error, Refused
 
 
 class Record(NamedTuple):
@@ -249,14 +249,17 @@ class Store:
             self._check_unprotected(records, f"ends with only {records}")
             # What other jobs have left in the workspace is about to be removed.
             manifest = deepcopy(self.manifest)
-            manifest.jobs[self._newcomer.job].finished = records
             for author in manifest.jobs.values():
                 while author.records < records and self._is_repeated(author.records, author):
                     author.records += 1
+            # A job whose records were all shown may finish, though another now has the store.
+            harmless = [Refused] if manifest == self.manifest else []
+            manifest.jobs[self._newcomer.job].finished = records
             if self._keeps_description:
                 self._describe(manifest)
             elif manifest != self.manifest:
-                self._show(manifest)
+                with suppress(*harmless):
+                    self._show(manifest)
             if records < self.manifest.shown:
                 self._withdraw(records)
 
