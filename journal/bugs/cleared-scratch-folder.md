@@ -1,8 +1,8 @@
 # A resume is denied clearing its kernels' scratch folder
 
-**Found by** an independent tester (a model), on the fix for [wiped results](resumed-set-up-wipes-results.md), which caused it. It is fixed for files that the steps reuse.
+**Found by** an independent tester (a model), on the fix for [wiped results](resumed-set-up-wipes-results.md), which caused it. It is open.
 
-**How it shows.** A script begins with `shutil.rmtree("tmp")` and `os.mkdir("tmp")`, and each task writes and reads `tmp/s.npy`. Its resume exited with 3.
+**How it shows.** A script begins with `shutil.rmtree("tmp")` and `os.mkdir("tmp")`, and each task writes and reads `tmp/s.npy`. Its resume exits with 3.
 
 **Cause.** An export names every file of its tasks as a result, and a resumed set-up may remove none. Letting it would lose a file that holds the latest or best result, if no later step writes that. Nothing tells such a file from scratch.
 
@@ -15,20 +15,10 @@ That served the script above. A second tester (a model) then showed that the pre
 | Launch a kernel that loads the file if it exists | It found a later step's: 4 for 0, with exit code 0 |
 | List the folder or import from it, after ignoring errors | Refused, although the denial had let it run |
 
-**Fix.** The removal is real, and it is undone when the set-up is over. So the set-up finds the file gone and the steps find it there, as both did in an unbroken run, whether it is scratch or the best result so far.
-A hard link keeps it meanwhile, under a name that follows from its path. A driver that is refused puts it back as it ends, and a killed one's successor does so.
+To be right, the driver, its programs and the set-up's tasks would all need a view without those files. A refusal is the lesser harm.
 
-[An earlier attempt](resumed-set-up-wipes-results.md) brought all results back, and failed. So this is allowed only where none of its failures can arise:
+**Test.** `test_a_set_up_clears_its_kernels_scratch`, in `python/tests/test_resumed_results.py`, is expected to fail. The one after it runs the remedy.
 
-| Still denied | Why |
-|---|---|
-| A file that only one launch has written, or a log | It may be a cache that the set-up means to clear |
-| One that a task has used before writing it, or that the set-up's launches write | Those launches may be replayed after the file is back |
-| To rename it, or to remove it after reading it | It would be archived or merged, and count twice |
-| To make another in its place | One of the two would be lost |
-| Any removal once the export is loaded | The tasks of an earlier driver may be running |
-
-The first two rows hold some scratch files too, and the entry in the known issues is now about those. Their denial loses no result, and the resume goes on once they are moved away.
-A program's reads are not seen under plain `python`, so what it archives there also comes back.
-
-**Test.** `python/tests/test_cleared_scratch.py`. In `test_resumed_results.py`, `test_a_set_up_clears_each_steps_scratch` is expected to fail, and the one after it runs the remedy.
+**A second attempt** (cd7c8b1e to b1dbed03) really removed such a file, kept it by a hard link, and put it back when the set-up was over. That served scratch files which the steps reuse.
+An independent tester (a model) showed that a link outlives a driver that is killed, and is named only by its path. A later run's resume then got the abandoned run's file, and a wrong answer with exit code 0. Two jobs that shared a scratch file were denied too.
+So it was taken out. Naming the links by their export is the next thing to try.

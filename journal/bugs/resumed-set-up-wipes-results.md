@@ -33,7 +33,7 @@ Nothing says that the resumed loop will write a marked file again: it may hold t
 
 **Not chosen.** The set-up's writes could go to a private copy. But then another launch of the set-up, or the script, would read a later step's version.
 
-**Cost.** A script that clears its results must be edited before it resumes. One that clears its kernels' scratch folder [mostly need not](cleared-scratch-folder.md). An export's description grows by up to 1 MiB, which each worker of a resume is sent once.
+**Cost.** A script that clears its results must be edited before it resumes. So must one that clears its kernels' scratch folder, as for a rerun: nothing tells those files from results. An export's description grows by up to 1 MiB, which each worker of a resume is sent once.
 
 **What remains.** An export of 820d77e4 or earlier names no results. Under plain `python` with no `STENCIL_CLUSTER`, nothing knows the cluster before the job opens, so the refusal comes after the harm.
 If nothing reads or rewrites a marked file, it ends with the set-up's version, and only a warning names the copy. A set-up's update in place of such a file is taken for a rewrite, since Fortran's rewrites look the same.

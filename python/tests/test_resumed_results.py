@@ -299,14 +299,14 @@ def test_a_result_that_no_step_rewrites_stays(run: Run, cluster: Cluster, tmp_pa
 
 SCRATCH = {
     "set_up": "os.path.exists('out') and shutil.rmtree('out'); os.mkdir('out')",
-    "kernel": "np.save(f'out/{step}', u + 1); u[...] = np.load(f'out/{step}.npy')",
+    "kernel": "np.save('out/u', u + 1); u[...] = np.load('out/u.npy')",
     "answer": "int(u.fetch()[0])",
 }
 
 
 @with_state
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Cleared scratch folder")
-def test_a_set_up_clears_each_steps_scratch(run: Run, cluster: Cluster, tmp_path: Path) -> None:
+def test_a_set_up_clears_its_kernels_scratch(run: Run, cluster: Cluster, tmp_path: Path) -> None:
     run(SCRATCH, "die3", code=9)
     move_on(cluster, tmp_path)
     run(SCRATCH)

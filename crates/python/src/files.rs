@@ -134,14 +134,14 @@ impl Handler for Guard {
         if call.access.is_change() && !self.0.lock().fences.is_empty() {
             return self.0.answer(call, |_, _| Answer::Proceed);
         }
-        let (mut uses, path) = (self.0.lock(), call.path.to_string_lossy());
         let access = match call.access {
-            Access::Remove if uses.lets_clear(&path) => return Answer::Proceed,
             Access::MoveAway | Access::Remove => FileAccess::Remove,
             Access::Replace => FileAccess::Replace,
             _ => return Answer::Proceed,
         };
-        uses.denial(&path, access).map_or(Answer::Proceed, |why| uses.deny(why))
+        let mut uses = self.0.lock();
+        let denial = uses.denial(&call.path.to_string_lossy(), access);
+        denial.map_or(Answer::Proceed, |why| uses.deny(why))
     }
 
     fn spares(&mut self, path: &Path) -> bool {
@@ -159,8 +159,6 @@ struct Uses {
     updated_in_place: BTreeSet<String>,
     /// The logs with lines from after the export that the script has read. It may cut those back.
     overgrown: BTreeSet<String>,
-    /// The export's scratch files that the set-up has used, each with whether it began by removing it.
-    scratch: BTreeMap<String, bool>,
 
     jobs: Vec<Weak<FileWatch>>,
     fences: Vec<Arc<Fence>>,
@@ -262,22 +260,9 @@ impl Uses {
         self.watches().chain(self.before_job.iter().cloned())
     }
 
-    fn is_scratch(&self, path: &str) -> bool {
-        self.protectors().any(|it| it.is_scratch(path))
-    }
-
-    /// Whether the set-up may remove `path` for now, with no note of that. It may not if it has read
-    /// the file, since it may have archived or merged what would then come back.
-    fn lets_clear(&mut self, path: &str) -> bool {
-        let keep = || TOOLS.keep_scratch(path).is_some();
-        self.is_scratch(path) && *self.scratch.entry(path.into()).or_insert_with(keep)
-    }
-
     fn endangers_export(&self, path: &str, access: FileAccess) -> bool {
-        let is_cleared = self.scratch.get(path) == Some(&true) && self.is_scratch(path);
-        is_cleared && access >= FileAccess::Update
-            || self.protectors().any(|it| it.endangers_export(path, access))
-                && !self.changes.iter().any(|(it, change)| change.is_new && it == path)
+        self.protectors().any(|it| it.endangers_export(path, access))
+            && !self.changes.iter().any(|(it, change)| change.is_new && it == path)
     }
 
     /// It also warns, since a script that clears a folder often ignores errors.
@@ -315,9 +300,6 @@ impl Uses {
         if access == FileAccess::Read && self.protectors().any(is_overgrown) {
             self.overgrown.insert(path.into());
         }
-        if access == FileAccess::Read && self.is_scratch(path) {
-            self.scratch.entry(path.into()).or_default();
-        }
         self.early.note(path, TrailUse::Of(access));
         self.jobs.retain(|it| it.upgrade().inspect(|watch| watch.note(path, access)).is_some());
         if access >= FileAccess::Update {
@@ -344,7 +326,6 @@ impl Uses {
         let access = match call.access {
             Access::List if self.excused.remove(path) => return Answer::Proceed,
             Access::List => FileAccess::Look,
-            Access::Remove if self.lets_clear(path) => return Answer::Proceed,
             Access::MoveAway | Access::Remove => FileAccess::Remove,
             _ if call.path.is_dir() && !call.path.is_symlink() => return Answer::Proceed,
             Access::Look | Access::Adjust => FileAccess::Look,
@@ -638,13 +619,7 @@ impl Files {
         self.shared.lock().aside.links.clone()
     }
 
-    /// Call it before Python code removes `path`. Says whether that needs no other check.
-    fn lets_clear(&self, path: &str) -> bool {
-        self.shared.lock().lets_clear(path)
-    }
-
     fn drop_set_aside(&self) {
-        std::mem::take(&mut self.shared.lock().scratch).keys().for_each(|it| TOOLS.put_back(it));
         self.shared.lock().aside.clear();
     }
 
@@ -735,7 +710,6 @@ impl Files {
         let mut uses = self.shared.lock();
         uses.changes.iter_mut().for_each(|(_, it)| (it.is_lost, it.is_new) = (false, false));
         uses.early = EarlyUses::default();
-        std::mem::take(&mut uses.scratch).keys().for_each(|it| TOOLS.put_back(it));
         if uses.has_opened_protected_job {
             uses.finished = None;
         }

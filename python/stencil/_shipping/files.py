@@ -327,7 +327,7 @@ def set_aside() -> dict[str, Path]:
 
 
 def drop_set_aside() -> None:
-    """Completes those removals, and undoes those of the tasks' scratch files."""
+    """Completes those removals."""
     _files.drop_set_aside()
 
 
@@ -496,8 +496,6 @@ def _on_use(
     # An observer sees whether a library really opens the file for updating.
     is_change = access not in ("look", "list", "read", *["update"] * _files.is_observed)
     _pass_fences(path, is_change)
-    if event == "os.remove" and _files.lets_clear(path):
-        return
     left_behind.before_use(path, access)
     if access not in ("list", "remove") and os.path.isdir(path) and not os.path.islink(path):
         return

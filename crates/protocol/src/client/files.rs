@@ -96,8 +96,8 @@ pub enum ResultKind {
     Exempt,
     /// It is no result, and the driver of a job that has ended left this version there.
     Rewritten(Version),
-    /// The job that was exported. It also says whether the file may be scratch.
-    Exported(stencil_model::results::Maker, bool),
+    /// The job that was exported.
+    Exported(stencil_model::results::Maker),
 }
 
 /// The folders that an absolute path lies below, from the root down.

@@ -115,11 +115,6 @@ impl Description {
         lines.filter_map(|it| it.strip_prefix(REWRITTEN)).collect()
     }
 
-    /// Those of them that no task has used before it wrote them.
-    pub fn possible_scratch(&self) -> BTreeSet<&str> {
-        &self.rewritten_results() - &self.paths_read_by_tasks().collect()
-    }
-
     /// The paths of which it says what its tasks had found there.
     pub fn paths_read_by_tasks(&self) -> impl Iterator<Item = &str> {
         let lines = self.kernels.get(LOAD_KERNEL).into_iter().flatten();

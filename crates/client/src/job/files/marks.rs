@@ -185,8 +185,8 @@ pub(super) fn make_folder(folder: &Path) -> io::Result<()> {
 pub(super) type FindStore = fn(&Path) -> Option<PathBuf>;
 
 /// `find` is that of [`Stores`].
-pub(super) fn place_of_mark(find: FindStore, job: impl ToString, path: &str) -> Option<PathBuf> {
-    let name = format!("{}/{:032x}", job.to_string(), xxh3_128(path.as_bytes()));
+pub(super) fn place_of_mark(find: FindStore, job: u64, path: &str) -> Option<PathBuf> {
+    let name = format!("{job}/{:032x}", xxh3_128(path.as_bytes()));
     Some(find(stencil_model::folder_of(path).as_ref())?.join(name))
 }
 

@@ -19,7 +19,6 @@ mod marks;
 mod names;
 mod notes;
 mod reruns;
-mod scratch;
 mod spared;
 mod trail;
 mod updates;
@@ -548,11 +547,6 @@ impl Job {
 
     /// The same for the results that its export names.
     pub(super) fn review_exported_results(&self) {
-        let Files { watch, tools, .. } = &self.files;
-        if !(self.is_before_exported_loop() || self.is_behind_export() && watch.is_in_set_up()) {
-            let exported = std::mem::take(&mut *watch.scratch.lock());
-            exported.keys().for_each(|it| tools.put_back(it));
-        }
         if self.origin().is_some() && !self.is_behind_export() {
             self.files.watch.release_exported_results();
         }

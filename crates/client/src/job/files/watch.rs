@@ -28,8 +28,6 @@ pub struct FileWatch {
     has_new_unobserved_code: AtomicBool,
     pub(super) exported: Exported,
     exported_results: Mutex<ExportedResults>,
-    /// Until the set-up is over, whether it may remove each. A killed driver's may have removed any.
-    pub(super) scratch: Mutex<BTreeMap<String, bool>>,
     pub(super) exported_versions: ExportedVersions,
     pub(super) inherited: Inherited,
     pub(super) trail: Trail,
@@ -132,19 +130,11 @@ impl FileWatch {
     /// Protects these in place of any others.
     pub fn protect(&self, results: Results) {
         let exported = results.iter().filter_map(|(path, kind)| match *kind {
-            ResultKind::Exported(maker, is_scratch) => Some((path, maker, is_scratch)),
+            ResultKind::Exported(maker) => Some((path.clone(), maker)),
             _ => None,
         });
-        *self.scratch.lock() = exported.clone().map(|it| (it.0.clone(), it.2)).collect();
-        *self.exported_results.lock() = exported.map(|it| (it.0.clone(), it.1)).collect();
+        *self.exported_results.lock() = exported.collect();
         *self.results.lock() = results;
-    }
-
-    /// Whether the set-up may remove this result of the export, once a link to it is kept. It may not
-    /// if its launches write that too, since they could be replayed after the file is back.
-    pub fn is_scratch(&self, path: &str) -> bool {
-        self.scratch.lock().get(path) == Some(&true)
-            && self.exported_results.lock().of_set_up(path).is_none()
     }
 
     pub(super) fn release_results(&self) {
@@ -186,7 +176,7 @@ impl FileWatch {
         }
         let is_below = |kind| folders_above(path).any(|it| results.get(it) == Some(&kind));
         let is_result = |it: &_| {
-            !matches!(it, ResultKind::Exempt | ResultKind::Rewritten(_) | ResultKind::Exported(..))
+            !matches!(it, ResultKind::Exempt | ResultKind::Rewritten(_) | ResultKind::Exported(_))
         };
         let inside = format!("{path}/");
         let later = results.range::<str, _>((Bound::Included(&*inside), Bound::Unbounded));

@@ -1,6 +1,5 @@
 //! Takes a driver's statements, and tells one that is run again what came before it.
 
-use stencil_model::results::is_past_set_up;
 use stencil_model::{Failure, ModelError, Statement, StatementId, Structure};
 use stencil_protocol::MachineName;
 use stencil_protocol::client::{
@@ -99,14 +98,10 @@ impl Job {
                 results.entry(path).or_insert(ResultKind::Rewritten(version));
             }
         }
-        // Once the export is loaded, an earlier driver's tasks may be using its scratch files.
-        let is_loaded = is_past_set_up(self.history.head_structure.schema());
-        let origin = self.exports.origin.as_ref().filter(|_| !is_loaded);
-        let scratch = origin.map(|it| it.contents.description.possible_scratch());
         for (path, maker) in self.exported_results() {
-            let kind = results.entry(path.clone()).or_insert(ResultKind::Exempt);
+            let kind = results.entry(path).or_insert(ResultKind::Exempt);
             if *kind == ResultKind::Exempt {
-                *kind = ResultKind::Exported(maker, scratch.iter().any(|it| it.contains(&*path)));
+                *kind = ResultKind::Exported(maker);
             }
         }
         results
