@@ -123,3 +123,6 @@ A shared cluster takes about 17% of a core even in files that seldom use it, mos
 - Forking each test would be cheaper than a new process, but a file's tests share fixtures and threads.
 - A point at every step would be simpler, but then no long loop would be exported beyond its point. Loops of under nine steps now never are, unless their test chooses the steps.
   The default spacing runs in `test_spacing_of_points.py`, with a supplied clock, and in the suites of Slurm, faults and known issues.
+
+**The first whole run** took 30 minutes, on a host that other work loaded for the first 20. It failed in five stages. Four were real faults of that day's changes: an import cycle, a panic in the simulator, a refused finish and a count of allocations.
+In the fifth, a batch job stayed in Slurm's queue after its driver had printed its result, while the load average was near 500. We did not find why. `make test-nightly` then passed in 11 minutes.

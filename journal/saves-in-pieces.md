@@ -87,3 +87,15 @@ The medians are 26.9 s and 57.3 s, a ratio of **0.47**, and 0.52 within the main
 The median machine finished after 21 to 26 s, against 23 to 37. The acknowledgement came within 1.25 times that in seven saves of twelve. In the two that took 34 s, it followed the last byte by 2 and 5 s; we infer the second reading of packs that were 30 s old.
 All three runs of pieces and the main job of 82057b98 gave the reference's digest. Its two runs of saves only were stopped at their time limits, so they have none.
 [The table of where the time goes](where-the-time-goes.md#after-saves-in-pieces) has the main job.
+
+## On one host
+
+A virtual host of 32 cores, whose stores all share one disk. The figures are goodputs of three pairs in turn, with equal digests. Other tenants held up the host during 82057b98's first turn, in brackets.
+
+| | 82057b98 | Pieces |
+|---|---|---|
+| Seven workers with 16 MiB a tile, and a save every 10 s | (0.32), 0.90, 0.83 | 0.84, 0.87, 0.90 |
+| Four workers with 119 MiB a tile, and a cap of 30 s | (0.56), 0.62, 0.65 | **0.61, 0.56, 0.49** |
+
+**So pieces seem to be slower where one disk is the limit.** Saves took 36 to 49% of the second job's time, against 32 to 39%. Both used the same CPU time.
+We have not traced it. Each worker now keeps up to 15 transfers open, against 6, and a disk that stalls for all makes copies seem late, so that some are written twice.

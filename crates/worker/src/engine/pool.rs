@@ -12,6 +12,8 @@ use super::lock::lock;
 const OWN_BYTES_MAX: usize = 256 << 10;
 /// The cores together keep this much more. The rest is freed.
 const SHARED_BYTES_MAX: usize = 32 << 20;
+/// A class has room for this many spares from its first.
+const FIRST_SPARES: usize = 64;
 
 /// Each core has a pool. What exceeds a small amount is shared with the others, so that together they
 /// hold hardly more buffers than were once in use at one time.
@@ -95,7 +97,10 @@ impl Shelves {
         self.bytes += weight(&buffer);
         let class = class(buffer.capacity());
         self.by_class.resize_with(self.by_class.len().max(class + 1), Default::default);
-        self.by_class[class].1.push(buffer);
+        let spares = &mut self.by_class[class].1;
+        // Surplus of every class reaches the shared shelves, which should seldom grow under their lock.
+        spares.reserve(if spares.capacity() == 0 { FIRST_SPARES } else { 0 });
+        spares.push(buffer);
     }
 }
 
