@@ -126,3 +126,5 @@ A shared cluster takes about 17% of a core even in files that seldom use it, mos
 
 **The first whole run** took 30 minutes, on a host that other work loaded for the first 20. It failed in five stages. Four were real faults of that day's changes: an import cycle, a panic in the simulator, a refused finish and a count of allocations.
 In the fifth, a batch job stayed in Slurm's queue after its driver had printed its result, while the load average was near 500. We did not find why. `make test-nightly` then passed in 11 minutes.
+
+The second run had another import cycle, and the same Slurm test failed in another way: the script took a preemption's signal for the time limit's. We infer that Slurm still showed the job as `SIGNALING`, which now counts as running.

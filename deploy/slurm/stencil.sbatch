@@ -204,7 +204,8 @@ names() { sed -nE 's/.*"name":"(([^"\\]|\\.)*)".*/\1/p' | sort -u; }
 unescaped() { sed 's/\\\(.\)/\1/g' <<<"$1"; }
 unfinished() { grep -vE '"state":"(finished|cancelled)"' || true; }
 is_allocated() { [[ " ${hosts[*]} " == *" $1 "* ]]; }
-is_preempted() { [[ $(squeue --noheader --jobs="$slurm_id" --Format=State,PreemptTime) =~ ^RUNNING\ +[0-9] ]]; }
+# A job is SIGNALING until its nodes have answered, so its handler of that signal may find it so.
+is_preempted() { [[ $(squeue --noheader --jobs="$slurm_id" --Format=State,PreemptTime) =~ ^(RUNNING|SIGNALING)\ +[0-9] ]]; }
 is_stranded() { [[ $("$STENCIL" jobs --json 2>/dev/null) =~ $STRANDED ]]; }
 
 # Ends a recovery for the given reason. A requeued batch job then begins again, from the newest export.

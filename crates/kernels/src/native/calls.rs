@@ -14,7 +14,7 @@ use stencil_model::{
     RandomStream, Task, Terms, TopologyId, messages,
 };
 
-use super::guard::Loan;
+use super::guard::{Loan, must_clear};
 use super::{canaries, leftovers, reads, stops};
 use crate::signature::AXES_MAX;
 use crate::signature::{Argument, Signature, readers};
@@ -140,7 +140,7 @@ pub fn call(entry: Entry, signature: &Signature, task: &mut Task<'_>) -> Result<
     // SAFETY: the library was built for this version of the interface. The rest is up to its author.
     // On Linux, `catch_unwind` keeps no state that a jump over it would lose.
     let kernel = || unsafe {
-        leftovers::clear_stack();
+        leftovers::clear_stack(must_clear);
         entry(&mut call)
     };
     // SAFETY: as above.

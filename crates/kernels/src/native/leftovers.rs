@@ -7,7 +7,6 @@
 use std::cell::Cell;
 
 use super::bundle::is_about_files;
-use super::guard::must_clear;
 use super::statics::is_mapped;
 
 /// The calls that this module makes need far less of the stack than this.
@@ -47,9 +46,9 @@ pub fn shrink_stack() {
     }
 }
 
-/// Call it just before the kernel, from the same function.
+/// Call it just before the kernel, from the same function. `must_clear` judges the bytes that it would write.
 #[inline(always)]
-pub fn clear_stack() {
+pub fn clear_stack(must_clear: fn(usize) -> bool) {
     if ARE_CLEARED.get() {
         // Only a page fault can make the stack deeper.
         if faults() != USED.get().1 {
