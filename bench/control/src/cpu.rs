@@ -1,7 +1,9 @@
-//! Tells one controller's CPU time from the rest of the process's, by the names of its threads.
+//! Reads CPU time. One controller's is told from the rest of the process's by its threads' names.
 
 use std::fs;
 use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
 
 /// The kernel counts in hundredths of a second.
 const CLOCK_TICK: Duration = Duration::from_millis(10);
@@ -20,4 +22,10 @@ pub(super) fn of_controller(index: usize) -> Duration {
         user_and_system.filter_map(|ticks| ticks.parse::<u32>().ok()).sum::<u32>()
     });
     CLOCK_TICK * ticks.sum()
+}
+
+/// This thread's CPU time so far.
+pub(super) fn thread_us() -> u64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000
 }

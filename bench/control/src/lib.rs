@@ -1,9 +1,11 @@
-//! Measures how fast real controllers can drive workers that finish at once, and in [`patch`] what
-//! moving partitions costs.
+//! Measures how fast real controllers can drive workers that finish at once, in [`patch`] what
+//! moving partitions costs, and in [`scale`] what the events of a large job cost the leader.
 
+mod codec;
 mod cpu;
 pub mod patch;
 mod peers;
+pub mod scale;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -40,6 +42,8 @@ pub struct ControlBench {
     pub duration: Duration,
     /// The most iterations that the driver issues in a second, to see what that rate costs.
     pub rate: Option<f64>,
+    /// Whether the driver waits for each iteration's value before it issues the next.
+    pub lockstep: bool,
 }
 
 /// What was measured, after a warm-up.
@@ -156,6 +160,7 @@ struct Reading {
 struct Driver {
     connection: Connection,
     rate: Option<f64>,
+    lockstep: bool,
     /// When the first iteration was committed.
     started: Option<Instant>,
     /// How many statements come before the iterations.
@@ -181,6 +186,7 @@ impl Driver {
         Ok(Self {
             connection,
             rate,
+            lockstep: bench.lockstep,
             started: None,
             preamble,
             issued: 0,
@@ -196,10 +202,14 @@ impl Driver {
         let until = by_rate.min(self.committed + RUN_AHEAD_MAX / 2);
         // At a fixed rate it issues in bursts, so that grants are as full as when it runs ahead.
         let until = if self.started.is_some() { until - until % 64 } else { until };
+        let until = if self.lockstep { self.committed + 1 } else { until };
         if until > self.issued {
             let first = StatementId(self.preamble + self.issued);
             let blocks = (self.issued..until).map(fixtures::iteration).collect();
             self.connection.send(&FromDriver::Issue(first, blocks)).await?;
+            if self.lockstep {
+                self.connection.send(&FromDriver::Await { value: ValueId(until - 1) }).await?;
+            }
             self.issued = until;
         }
         match self.connection.recv().await? {

@@ -1,6 +1,5 @@
 //! What the rig measures.
 
-use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 
 /// Thread CPU time, by who spent it.
@@ -32,10 +31,4 @@ impl std::fmt::Display for Cost {
         )?;
         write!(f, "{} bytes in {} messages", self.bytes, self.messages)
     }
-}
-
-/// This thread's CPU time so far.
-pub fn cpu_us() -> u64 {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000
 }

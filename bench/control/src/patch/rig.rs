@@ -6,8 +6,6 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use stencil_controller::{Action, ConnId, Controller, Now, Outgoing, TICK_MS};
 use stencil_model::{Iteration, Statement, StatementId, ValueId};
 use stencil_protocol::client::{FromDriver, JobSpec, Moves, Reply, Request, RetryKey, ToDriver};
@@ -17,8 +15,10 @@ use stencil_protocol::{Incarnation, Term};
 use stencil_worker::{Core, Engine};
 
 use super::cast::{WORKERS_PER_MACHINE, index, node, worker};
-use super::cost::{Cost, cpu_us};
+use super::cost::Cost;
 use crate::Result;
+use crate::codec::{decode, encode};
+use crate::cpu::thread_us as cpu_us;
 
 const JOB: &str = "patch";
 /// Workers' connections are numbered from zero, and nodes' from here.
@@ -251,12 +251,4 @@ impl Rig {
         self.cost.messages += copies;
         self.cost.bytes += copies * message.len() as u64;
     }
-}
-
-fn encode(message: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(message).expect("every message can be encoded")
-}
-
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
-    postcard::from_bytes(bytes).expect("it was just encoded")
 }

@@ -29,6 +29,9 @@ pub(crate) struct Args {
     /// Issue no more iterations a second than this, to see what that rate costs
     #[arg(long, value_name = "R", value_parser = positive)]
     rate: Option<f64>,
+    /// Have the driver read a value of each iteration before it issues the next
+    #[arg(long, conflicts_with = "rate")]
+    lockstep: bool,
     /// Be the nodes and workers of another run, until standard input closes
     #[arg(long, hide = true, num_args = 2, value_names = ["LEADER", "DIR"])]
     peers_of: Vec<String>,
@@ -44,7 +47,7 @@ struct Output {
 }
 
 pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
-    let Args { total_workers, seconds, machines, controllers, rate, peers_of } = args;
+    let Args { total_workers, seconds, machines, controllers, rate, lockstep, peers_of } = args;
     if !CONTROLLER_COUNTS.contains(&controllers) {
         return Err(Error::bad_input("--controllers must be 1, 3 or 5"));
     }
@@ -58,7 +61,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     let folder = crate::private::temporary()?;
     let (access, _) = Access::create(folder.path())?;
     let (dir, duration) = (folder.path().into(), Duration::from_secs_f64(seconds));
-    let bench = ControlBench { dir, controllers, workers: total_workers, duration, rate };
+    let bench = ControlBench { dir, controllers, workers: total_workers, duration, rate, lockstep };
     let mut peers = None;
     let report = bench::control(&bench, &access, |leader| {
         let mut command = context.program.command();

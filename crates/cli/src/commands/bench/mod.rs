@@ -5,7 +5,8 @@ pub(super) mod job;
 mod random;
 mod workload;
 
-use stencil_control_bench::patch;
+use serde::Serialize;
+use stencil_control_bench::{self as bench, patch, scale};
 
 use crate::{Context, Error, Result};
 
@@ -21,6 +22,8 @@ pub(crate) enum Bench {
     Patch(patch::Args),
     /// Drive workers that finish at once from a real controller, to find its limit
     Control(control::Args),
+    /// Measure what saves, failures, joins and drains cost the leader of many emulated machines
+    Scale(scale::Args),
 }
 
 impl Bench {
@@ -32,10 +35,13 @@ impl Bench {
             Self::Random(args) => random::run(args, context),
             Self::Patch(args) => {
                 args.conflict().map_or(Ok(()), |why| Err(Error::bad_input(why)))?;
-                let report = patch::run(args).map_err(Error::failed)?;
-                context.emit(&report, || report.to_string());
-                Ok(())
+                show(patch::run(args), context)
             }
+            Self::Scale(args) => show(scale::run(args), context),
         }
     }
+}
+
+fn show<R: Serialize + ToString>(report: bench::Result<R>, context: &Context) -> Result<()> {
+    report.map(|report| context.emit(&report, || report.to_string())).map_err(Error::failed)
 }
