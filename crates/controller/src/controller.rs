@@ -20,6 +20,7 @@ use crate::{Action, Command, ConnId, Now, Outgoing, State, TICK_MS, Ticket};
 pub struct Controller {
     process: Process,
     timeouts: Timeouts,
+    relay_from: Option<usize>,
     state: State,
     now: Now,
     /// Whether it has ever applied a command that was logged in its own clock's future.
@@ -44,6 +45,13 @@ impl Controller {
     #[must_use]
     pub fn with_timeouts(self, timeouts: Timeouts) -> Self {
         Self { timeouts, ..self }
+    }
+
+    /// Sends grants down the reduction tree in jobs with at least this many ranks. The simulator's
+    /// jobs are small, and would never reach the default.
+    #[must_use]
+    pub fn with_relay_from(self, ranks: usize) -> Self {
+        Self { relay_from: Some(ranks), ..self }
     }
 
     /// Sets the time for the calls that follow, and runs what is due.
@@ -94,8 +102,8 @@ impl Controller {
         self.on_following(None);
         let (process, state) = (self.process.clone(), &self.state);
         let (timeouts, now, is_behind) = (self.timeouts, self.now, self.is_clock_behind);
-        self.leader =
-            Some(Leader::new(term, incarnation, process, timeouts, now, is_behind, state));
+        let leader = Leader::new(term, incarnation, process, timeouts, now, is_behind, state);
+        self.leader.insert(leader).relay_from = self.relay_from;
         self.announce(&self.process.address.clone());
     }
 

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use stencil_model::{Accumulator, PartitionId, Scalar, Side};
 
+use crate::worker::{Grant, Report};
 use crate::*;
 
 /// The start of a frame. Bulk bytes follow it unencoded.
@@ -42,6 +43,11 @@ pub enum Content {
     Verdict(bool),
     /// Bytes that follow, for the job's [resident kernel](stencil_model::resident).
     ForKernel,
+    /// A grant for every rank, from the parent.
+    Grant(Box<Grant>),
+    /// A child and everything below it have finished the grant that ends here. These are the reports
+    /// of those that have not told the leader directly.
+    Reports(RankId, Position, Vec<Report>),
 }
 
 /// A moving partition travels as one stream of bytes, at the pace that its receiver sets.

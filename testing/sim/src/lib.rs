@@ -34,7 +34,7 @@ pub use ring::{fickle_ring, other_ring, ring, ring_of_several_kernels};
 pub use run::{run, run_program};
 pub use setup::{
     BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GHOST_ZONE_SEEDS, GRAY_SEEDS,
-    LAYOUT_SEEDS, LONE_LOSS_SEEDS, PIECE_SEEDS, START_AGAIN_SEEDS, Setup,
+    LAYOUT_SEEDS, LONE_LOSS_SEEDS, PIECE_SEEDS, RELAY_SEEDS, START_AGAIN_SEEDS, Setup,
 };
 pub use staggered::staggered_plate;
 pub use sweep::{Sweep, sweep};

@@ -40,7 +40,7 @@ fn run_jobs(mut setup: Setup, calls: Option<&[Call]>) -> Report {
     let has_faults = !setup.seed.is_multiple_of(FAULT_FREE_EVERY);
     let is_gray = setup.seed >= GRAY_SEEDS && has_faults;
     let haste = if setup.seed % HASTY_EVERY == 1 { 30 } else { 1 };
-    if setup.seed % LARGE_EVERY == 1 {
+    if setup.seed % LARGE_EVERY == 1 || setup.relay_from.is_some() && setup.seed % 9 == 1 {
         (setup.machines, setup.workers_max) = (12, 6);
     }
     let is_in_pieces = PIECE_SEEDS.contains(&setup.seed);

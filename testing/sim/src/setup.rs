@@ -33,6 +33,9 @@ pub const GHOST_ZONE_SEEDS: std::ops::Range<u64> = 800_000..DEAD_FIELD_SEEDS;
 /// The first half also have zones.
 pub const PIECE_SEEDS: std::ops::Range<u64> = 50_500_000..51_500_000;
 
+/// In each stretch of 100,000 seeds, these offsets send grants down the reduction tree, as large jobs do.
+pub const RELAY_SEEDS: std::ops::Range<u64> = 60_000..70_000;
+
 /// What stays the same throughout a run.
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -62,6 +65,8 @@ pub struct Setup {
     pub move_budget: u64,
     /// If set, workers report a state of this size, so that checkpoints are planned as for a large job.
     pub reported_state_bytes: Option<u64>,
+    /// If set, grants go down the reduction tree in jobs with this many ranks.
+    pub relay_from: Option<usize>,
     /// Whether to print every message, entry and fault.
     pub trace: bool,
     /// Whether to print frames between workers too.
@@ -86,6 +91,7 @@ impl Setup {
             reuses_ports: dice.one_in(2),
             move_budget: dice.choose(&[1 << 10, 16 << 10, 4 << 20]),
             reported_state_bytes: None,
+            relay_from: RELAY_SEEDS.contains(&(seed % 100_000)).then_some(2),
             trace: false,
             trace_frames: false,
         }

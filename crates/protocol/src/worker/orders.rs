@@ -62,6 +62,8 @@ pub enum ToWorker {
     /// The answer to [`super::FromWorker::IsCurrent`], which a quorum has confirmed. It is `None`
     /// for an unknown job, which may be another cluster's.
     IsCurrent(Option<bool>),
+    /// To the root: every rank is to run these blocks, so pass them down the reduction tree.
+    Relay(Grant),
 }
 
 /// What a worker needs before its first grant.

@@ -78,6 +78,8 @@ pub enum FromWorker {
     IsCurrent(Incarnation, Attempt),
     /// It was told to leave this assignment, and all its tasks have now ended.
     Left(Assignment),
+    /// From the root: the answers to a [`super::ToWorker::Relay`] that came up the tree.
+    Reports(Assignment, Vec<Report>),
 }
 
 /// A worker that is not busy, and whose probe reply stays the same, has done nothing in between.

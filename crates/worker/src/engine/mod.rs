@@ -160,7 +160,7 @@ impl Engine {
         Self { move_budget: Budget(bytes), ..self }
     }
 
-    /// Sets the clock by which leases run out, in place of the system's. Nothing else reads it.
+    /// Sets the clock by which leases run out and waits for grants are timed, in place of the system's.
     pub fn with_clock(self, clock: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
         Self { clock: Arc::new(clock), ..self }
     }
@@ -194,6 +194,9 @@ impl Engine {
                     self.dedicated_to = Some(grant.assignment.job);
                 }
                 self.in_assignment(grant.assignment, |run| run.on_grant(grant));
+            }
+            ToWorker::Relay(grant) => {
+                self.in_assignment(grant.assignment, |run| run.on_relayed_grant(grant))
             }
             ToWorker::Leave(assignment) => self.on_leave(assignment),
             ToWorker::Forget(jobs) => jobs.iter().for_each(|it| self.loader.forget(it.0)),

@@ -1,5 +1,4 @@
-//! Times one session's grants and reports: how long the worker has had nothing granted, and how
-//! long a report may wait to share a packet (`journal/quiet-control.md`).
+//! Decides how long a report may wait to share a packet (`journal/quiet-control.md`).
 
 use std::time::{Duration, Instant};
 
@@ -18,29 +17,15 @@ pub struct ReportPace {
     granted: Position,
     /// The last report that was sent, and when.
     reported: Option<(Position, Instant)>,
-    /// When the worker finished its last grant, unless another has come.
-    ungranted_since: Option<Instant>,
-    ungranted: Duration,
 }
 
 impl ReportPace {
     pub fn on_received(&mut self, message: &ToWorker) {
         match message {
-            ToWorker::Grant(grant) => {
-                self.granted = grant.until;
-                self.ungranted +=
-                    self.ungranted_since.take().map_or(Duration::ZERO, |at| at.elapsed());
-            }
+            ToWorker::Grant(grant) => self.granted = grant.until,
             ToWorker::Join(_) | ToWorker::Leave(_) => *self = Self::default(),
             _ => {}
         }
-    }
-
-    /// The worker is reporting the orders before `done`. Returns how long it has had nothing granted
-    /// since its last report.
-    pub fn on_report(&mut self, done: Position) -> Duration {
-        self.ungranted_since = (self.granted == done && done > Position(0)).then(Instant::now);
-        std::mem::take(&mut self.ungranted)
     }
 
     /// Notes that the orders before `done` were reported. Returns how long the next report can wait.

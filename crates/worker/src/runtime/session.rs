@@ -93,12 +93,9 @@ impl Session<'_> {
         Ok(())
     }
 
-    /// Fills in what the engine cannot know, since it has neither clocks nor sockets.
+    /// Fills in what the engine cannot know, since it has no sockets and reads no files.
     fn complete(&self, message: &mut FromWorker) {
         match message {
-            FromWorker::Report(report) => {
-                report.ungranted_us = self.pace.lock().on_report(report.done).as_micros() as u64;
-            }
             FromWorker::ProbeReply(_, reply) => {
                 // One large frame on a slow link is progress too.
                 reply.unsent_bytes = self.shared.unsent_bytes();

@@ -66,7 +66,10 @@ impl World {
 
     pub(crate) fn start_controller(&mut self, host: Host) -> Pid {
         let pid = self.spawn(host, Role::Controller);
-        let (logic, started) = (new_controller(host, pid), self.now);
+        let (mut logic, started) = (new_controller(host, pid), self.now);
+        if let Some(ranks) = self.setup.relay_from {
+            logic = logic.with_relay_from(ranks);
+        }
         let (drivers, closed) = Default::default();
         self.controllers.insert(pid, ControllerProcess { logic, started, drivers, closed });
         self.network.listeners.insert(host.address(PORT), pid);

@@ -346,7 +346,15 @@ impl World {
     fn perform_for_worker(&mut self, pid: Pid, action: Action) {
         match action {
             Action::Tell(mut message) => {
-                if let FromWorker::Report(report) = &mut message {
+                let reports = match &mut message {
+                    FromWorker::Report(report) => std::slice::from_mut(report),
+                    FromWorker::Reports(_, reports) => {
+                        self.count("reports come up the tree");
+                        reports
+                    }
+                    _ => &mut [],
+                };
+                for report in reports {
                     report.state_bytes =
                         self.setup.reported_state_bytes.unwrap_or(report.state_bytes);
                 }

@@ -15,6 +15,7 @@ mod open_waits;
 mod other_logs;
 mod pieces;
 mod regressions;
+mod relays;
 mod restarts;
 mod scenarios;
 mod seeds;

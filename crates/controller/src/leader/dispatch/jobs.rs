@@ -89,7 +89,14 @@ impl Leader {
             self.allocator.mark_dirty();
         }
         if attempt.is_some() {
-            led.ranks.follow_state(job, &self.registry, &self.inventory, now.ms, out);
+            led.ranks.follow_state(
+                job,
+                &self.registry,
+                &self.inventory,
+                self.relay_from,
+                now.ms,
+                out,
+            );
             led.checkpoints.follow_state(job, now.ms);
             led.cap.count_progress(job, led.ranks.watermark().is_some(), now);
         } else if job.outcome().is_some() {
@@ -160,6 +167,7 @@ impl Leader {
         led.driver.review_absence(state, job, can_save, may_release, now, out);
         led.memory_admission.review(state, job, &self.registry, now, out);
         if led.ranks.attempt().is_some() {
+            led.ranks.review_relayed(job, now.ms, out);
             self.review_checkpoints(state, job);
             self.review_recovery(state, job);
             if job.spec.balance {

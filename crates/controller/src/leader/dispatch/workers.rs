@@ -1,10 +1,10 @@
 //! Workers' sessions: greets them, and hands what they say to their job's components.
 
 use stencil_protocol::Assignment;
-use stencil_protocol::worker::{self, FromWorker, ToWorker, WorkerFault};
+use stencil_protocol::worker::{self, FromWorker, Report, ToWorker, WorkerFault};
 
-use crate::leader::Leader;
 use crate::leader::job::ghost_zones;
+use crate::leader::{Clock, JobCoordinator, Leader};
 use crate::state::{AttemptOp, Job};
 use crate::{ConnId, State};
 
@@ -62,6 +62,7 @@ impl Leader {
             | FromWorker::ProbeReply(assignment, _)
             | FromWorker::WorkerFault(assignment, _)
             | FromWorker::Stopped(assignment, _)
+            | FromWorker::Reports(assignment, _)
             | FromWorker::Loads(assignment, _)
             | FromWorker::LaunchTimes(assignment, _)
             | FromWorker::Waits(assignment, _) => *assignment,
@@ -81,15 +82,12 @@ impl Leader {
         let Some(worker) = job.allocation.get(rank).map(|rank| &rank.info) else { return };
         led.ranks.count(&message);
         match message {
-            FromWorker::Report(mut report) => {
-                report.state_bytes = report.state_bytes.min(MEASURE_MAX);
-                report.histories.iter().for_each(|it| led.recovery.on_histories(it));
-                if led.ranks.on_report(job, &report) {
-                    led.ledger.on_report(&report, worker.cores);
-                    led.accountant.on_report(rank, &worker.name.machine, report.done, now);
-                    led.balancer.on_report(&report, job.run.committed);
-                    led.committer.on_values(job, report.values);
-                    led.committer.on_files(report.files);
+            FromWorker::Report(report) => take_report(led, job, report, now),
+            FromWorker::Reports(_, reports) => {
+                for report in reports {
+                    if led.ranks.is_news(job, &report) {
+                        take_report(led, job, report, now);
+                    }
                 }
             }
             FromWorker::Fetched { position, slices, is_last, .. } => {
@@ -179,5 +177,20 @@ impl Leader {
             led.driver.fetching().into_iter().for_each(|fetching| fetching.on_lost(rank));
             led.ranks.on_present(job, rank, conn, kept, &self.inventory, &mut self.out);
         }
+    }
+}
+
+fn take_report(led: &mut JobCoordinator, job: &Job, mut report: Report, now: Clock) {
+    let rank = report.assignment.rank;
+    report.state_bytes = report.state_bytes.min(MEASURE_MAX);
+    report.histories.iter().for_each(|it| led.recovery.on_histories(it));
+    if let Some(worker) = job.allocation.get(rank).map(|rank| &rank.info)
+        && led.ranks.on_report(job, &report)
+    {
+        led.ledger.on_report(&report, worker.cores);
+        led.accountant.on_report(rank, &worker.name.machine, report.done, now);
+        led.balancer.on_report(&report, job.run.committed);
+        led.committer.on_values(job, report.values);
+        led.committer.on_files(report.files);
     }
 }

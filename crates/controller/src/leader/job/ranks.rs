@@ -4,12 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_checkpoint::Inventory;
 use stencil_model::PartitionId;
-use stencil_protocol::worker::{Join, Order, Report, Secured, ToWorker};
+use stencil_protocol::worker::{Grant, Join, Order, Report, Secured, ToWorker};
 use stencil_protocol::{Assignment, Attempt, Position, RankId, encoded_len};
 
 use crate::ConnId;
 use crate::leader::{Output, Proposal, Registry};
 use crate::state::{Batch, Job};
+
+/// Grants go down the reduction tree from this many ranks on. With fewer, its hops take longer than
+/// the leader needs for a message to each (`journal/grants-down-a-tree.md`).
+const RELAY_RANKS_MIN: usize = 256;
+/// Relayed grants are repeated directly once none has been finished for this long. That makes good
+/// whatever the tree has lost, and shows which ranks are behind.
+const RELAY_PATIENCE_MS: u64 = 1_000;
 
 /// What the leader knows of one rank.
 #[derive(Default)]
@@ -19,6 +26,8 @@ struct RankView {
     granted: Option<Position>,
     /// The end of the grants that it may have had from this leader or an earlier one, if any.
     granted_max: Option<Position>,
+    /// Where its grants begin that have only gone down the tree.
+    relayed_from: Option<Position>,
     /// It has finished every order before this.
     done: Position,
     state_bytes: u64,
@@ -55,6 +64,8 @@ pub struct Ranks {
     /// For the end of each unfinished batch: its start, and how many ranks have yet to finish it. So
     /// a report costs O(log batches), and finding the watermark takes no scan of the ranks.
     owed: BTreeMap<Position, (Position, usize)>,
+    /// While relayed grants may be unfinished: how far all ranks have come, and since when.
+    relay_progress: Option<(Position, u64)>,
     /// The first fault, other than a lost rank, that only a rollback can fix.
     fault: Option<String>,
     /// The latest proposal to change ranks or placement. Only one is in flight.
@@ -187,6 +198,7 @@ impl Ranks {
         job: &Job,
         registry: &Registry,
         inventory: &Inventory,
+        relay_from: Option<usize>,
         now_ms: u64,
         out: &mut Output,
     ) {
@@ -209,10 +221,15 @@ impl Ranks {
             };
             self.owed.insert(batch.until, (batch.from, ranks.len()));
             self.dispatched = batch.until;
+            if ranks.len() >= relay_from.unwrap_or(RELAY_RANKS_MIN) && self.relay(job, batch, out) {
+                self.relay_progress.get_or_insert((self.finished(), now_ms));
+                continue;
+            }
             for rank in ranks {
                 if batch.joining.as_ref().is_some_and(|joining| joining.ranks.contains(&rank)) {
                     self.send_join(job, rank, batch, inventory, out);
                 }
+                self.repeat_relayed(job, rank, out);
                 self.send_grant(job, rank, batch, out);
             }
         }
@@ -220,6 +237,53 @@ impl Ranks {
         if std::mem::replace(&mut self.recalled, recalled) < recalled {
             allocation.iter().for_each(|(id, _)| self.send_recall(job, id, out));
         }
+    }
+
+    /// Sends a batch of blocks to the root alone, if every rank has all before it and knows its place
+    /// in the tree. Returns whether it did.
+    fn relay(&mut self, job: &Job, batch: &Batch, out: &mut Output) -> bool {
+        let Some(root) = job.placement.root() else { return false };
+        let can_relay = batch.private.is_empty()
+            && batch.common.iter().all(|it| matches!(it.order, Order::Instantiate(_)))
+            && job.run.patched <= job.run.committed
+            && self.views.values().all(|view| view.granted == Some(batch.from));
+        if can_relay {
+            for view in self.views.values_mut() {
+                view.relayed_from.get_or_insert(batch.from);
+                (view.granted, view.granted_max) =
+                    (Some(batch.until), view.granted_max.max(Some(batch.until)));
+            }
+            self.tell(root, ToWorker::Relay(self.grant(job, root, batch.from, batch)), out);
+        }
+        can_relay
+    }
+
+    /// Sends a rank its relayed grants again, directly, so that no direct one can overtake them.
+    fn repeat_relayed(&mut self, job: &Job, rank: RankId, out: &mut Output) {
+        let Some(view) = self.views.get_mut(&rank) else { return };
+        let (Some(from), Some(until)) = (view.relayed_from.take(), view.granted) else { return };
+        let from = from.max(view.done);
+        for batch in job.run.batches_after(from).take_while(|it| it.until <= until) {
+            self.tell(rank, ToWorker::Grant(self.grant(job, rank, batch.from, batch)), out);
+        }
+    }
+
+    /// Repeats the relayed grants to all, if they are late.
+    pub fn review_relayed(&mut self, job: &Job, now_ms: u64, out: &mut Output) {
+        let Some((finished, since_ms)) = self.relay_progress else { return };
+        if finished < self.finished() || self.owed.is_empty() {
+            self.relay_progress = Some((self.finished(), now_ms));
+        } else if now_ms > since_ms + RELAY_PATIENCE_MS {
+            self.relay_progress = None;
+            job.allocation.iter().for_each(|(id, _)| self.repeat_relayed(job, id, out));
+        }
+    }
+
+    /// Whether a report that came up the tree is news, from a rank with a session.
+    pub fn is_news(&self, job: &Job, Report { assignment, done, .. }: &Report) -> bool {
+        let view = self.views.get(&assignment.rank);
+        *assignment == job.assignment(assignment.rank)
+            && view.is_some_and(|it| it.done < *done && Some(*done) <= it.granted)
     }
 
     /// Forgets a rank that a committed patch has taken out. Returns whether it was one of this attempt's.
@@ -259,7 +323,7 @@ impl Ranks {
 
     pub fn on_absent(&mut self, rank: RankId, now_ms: u64) {
         if let Some(view) = self.views.get_mut(&rank) {
-            (view.conn, view.granted) = (None, None);
+            (view.conn, view.granted, view.relayed_from) = (None, None, None);
             self.absent.insert(rank, Absence { since_ms: now_ms, hung_up: true });
         }
     }
@@ -329,16 +393,19 @@ impl Ranks {
         {
             view.granted_max = view.granted_max.max(Some(batch.until));
             let from = std::mem::replace(granted, batch.until);
-            let secured = Secured {
-                committed: job.run.committed,
-                saved: job.history.base.record,
-                oldest: job.oldest_mark().record,
-                pending: job.checkpoints.pending.as_ref().map(|it| it.mark.record),
-                is_due_soon: self.expects_checkpoint,
-            };
-            let grant = batch.grant(job.assignment(rank), from, secured, job.lease(batch));
-            self.tell(rank, ToWorker::Grant(grant), out);
+            self.tell(rank, ToWorker::Grant(self.grant(job, rank, from, batch)), out);
         }
+    }
+
+    fn grant(&self, job: &Job, rank: RankId, from: Position, batch: &Batch) -> Grant {
+        let secured = Secured {
+            committed: job.run.committed,
+            saved: job.history.base.record,
+            oldest: job.oldest_mark().record,
+            pending: job.checkpoints.pending.as_ref().map(|it| it.mark.record),
+            is_due_soon: self.expects_checkpoint,
+        };
+        batch.grant(job.assignment(rank), from, secured, job.lease(batch))
     }
 
     /// Where the packs are is read from the inventory now, since only connected nodes count.

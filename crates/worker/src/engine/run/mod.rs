@@ -14,6 +14,7 @@ mod moves;
 mod outbox;
 mod publish;
 mod reduce;
+mod relay;
 mod spares;
 mod stretches;
 mod unroll;
@@ -29,7 +30,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use stencil_model::{Buffer, FieldId, Halo, KernelLoader, PartitionId};
 use stencil_protocol::peer::{Content, Header};
-use stencil_protocol::worker::{Grant, Join, WorkerFault};
+use stencil_protocol::worker::{FromWorker, Grant, Join, WorkerFault};
 use stencil_protocol::{Assignment, Position, RankId};
 
 use self::fetch::Fetches;
@@ -41,6 +42,7 @@ use self::moves::Expected;
 use self::outbox::Outbox;
 use self::publish::Publisher;
 use self::reduce::{Partials, Reductions};
+use self::relay::Relay;
 use self::unroll::Unroller;
 use self::watermark::Watermark;
 use super::board::Board;
@@ -62,6 +64,7 @@ pub struct Run {
     context: Arc<Context>,
     unroller: Unroller,
     gate: Gate,
+    clock: Clock,
     headroom: Headroom,
     tape: Tape,
     values: Values,
@@ -81,6 +84,7 @@ pub struct Run {
     kernel_histories: KernelHistories,
     tasks_ended: u64,
     watermark: Watermark,
+    relay: Relay,
     fetches: Fetches,
     transfers: Transfers,
     /// The checkpoint's fields that no partition has taken yet. It is `None` until they have been read.
@@ -118,7 +122,9 @@ impl Run {
             context,
             unroller: Unroller::new(position, templates),
             headroom: Headroom::new(clock.clone()),
-            gate: Gate::new(clock),
+            watermark: Watermark::new(position),
+            gate: Gate::new(clock.clone()),
+            clock,
             tape: Tape::default(),
             values: Values::default(),
             publisher: Publisher::default(),
@@ -132,7 +138,7 @@ impl Run {
             worker_load,
             kernel_histories: KernelHistories::default(),
             tasks_ended: 0,
-            watermark: Watermark::new(position),
+            relay: Relay::default(),
             fetches: Fetches::default(),
             transfers: Transfers::new(budget),
             restored,
@@ -177,7 +183,7 @@ impl Run {
         Some(action)
     }
 
-    pub fn on_grant(&mut self, grant: Grant) {
+    fn accept(&mut self, grant: Grant) {
         if grant.from > self.granted() {
             let why = format!("a grant skips from {} to {}", self.granted(), grant.from);
             return self.outbox.inconsistent(why);
@@ -187,6 +193,7 @@ impl Run {
         self.context.set_checkpoints(grant.secured);
         if grant.until > self.granted() {
             self.gate.on_grant(&grant);
+            self.watermark.on_grant((self.clock)());
         }
         let is_due_soon = grant.secured.is_due_soon;
         self.unroller.accept(grant);
@@ -203,7 +210,8 @@ impl Run {
 
     /// Takes a frame that is addressed to this assignment.
     pub fn on_peer(&mut self, Header { to, tick, epoch, content }: Header, payload: Payload) {
-        if self.outbox.is_halted() || tick.position < self.watermark.done() {
+        let is_for_step = !matches!(content, Content::Grant(_) | Content::Reports(..));
+        if self.outbox.is_halted() || is_for_step && tick.position < self.watermark.done() {
             return;
         }
         let stamp = Stamp { attempt: to.attempt, epoch, tick };
@@ -233,6 +241,8 @@ impl Run {
             Content::Transfer(id, message) => self.on_transfer(id, stamp, message, &payload),
             Content::Vote(child, is_in_time) => self.gate.on_vote(tick.position, child, is_in_time),
             Content::Verdict(may_begin) => self.gate.on_verdict(tick.position, may_begin),
+            Content::Grant(grant) => self.on_relayed_grant(*grant),
+            Content::Reports(child, until, reports) => self.on_reports(child, until, reports),
         }
         self.advance();
     }
@@ -284,8 +294,10 @@ impl Run {
     /// Repeats all that an earlier leader may have failed to log.
     pub fn repeat_to_new_leader(&mut self) {
         self.outbox.drop_reports();
+        self.relay.bypass_until(self.granted());
         self.report_histories();
-        self.watermark.report_again(self.worker_load.total(), &mut self.outbox);
+        let report = self.watermark.report_again(self.assignment(), self.worker_load.total());
+        self.outbox.tell(|_| FromWorker::Report(report));
         self.gate.report_stop(&mut self.outbox);
         self.outbox.repeat_faults();
     }
@@ -360,7 +372,14 @@ impl Run {
                     self.context.drop_discarded(until);
                     self.grants_done += 1;
                     self.tell_launch_times();
-                    self.watermark.advance(until, self.worker_load.total(), &mut self.outbox);
+                    let idle_from = (until == self.granted()).then(&*self.clock);
+                    let report = self.watermark.advance(
+                        until,
+                        idle_from,
+                        self.assignment(),
+                        self.worker_load.total(),
+                    );
+                    self.report(report);
                 }
                 Work::Upload(_, slices) => *slices.write() = Vec::new(),
                 Work::Fetch(fetch) => {

@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use stencil_model::files::FileUse;
 use stencil_model::{Scalar, ValueId};
-use stencil_protocol::Position;
-use stencil_protocol::worker::{FromWorker, KernelHistory, Report};
+use stencil_protocol::worker::{KernelHistory, Report};
+use stencil_protocol::{Assignment, Position};
 
-use super::outbox::Outbox;
 use crate::engine::load::Load;
 use crate::engine::values::Cell;
 
@@ -16,6 +15,9 @@ use crate::engine::values::Cell;
 pub struct Watermark {
     done: Position,
     busy: Duration,
+    /// When it finished its last grant, unless another has come.
+    ungranted_since: Option<Duration>,
+    ungranted: Duration,
     unreported: Vec<(ValueId, Scalar)>,
     /// These have been reported, but to a leader that may yet fail before it logs them.
     unlogged: VecDeque<(ValueId, Scalar)>,
@@ -63,41 +65,54 @@ impl Watermark {
         while self.unlogged.pop_front_if(|(id, _)| *id < logged).is_some() {}
     }
 
-    /// Reports that the orders before `done` are finished.
-    pub fn advance(&mut self, done: Position, load: Load, outbox: &mut Outbox) {
+    /// Whether all the values and files that it has reported are in the log.
+    pub fn is_all_logged(&self) -> bool {
+        self.unlogged.is_empty() && self.uncommitted_files.is_empty()
+    }
+
+    /// A new grant has come.
+    pub fn on_grant(&mut self, now: Duration) {
+        let waited = self.ungranted_since.take().map(|at| now.saturating_sub(at));
+        self.ungranted += waited.unwrap_or_default();
+    }
+
+    /// The report that the orders before `done` are finished. `idle_from` is now, if no others are granted.
+    pub fn advance(
+        &mut self,
+        done: Position,
+        idle_from: Option<Duration>,
+        assignment: Assignment,
+        load: Load,
+    ) -> Report {
         let values = std::mem::take(&mut self.unreported);
         self.unlogged.extend(&values);
-        self.done = done;
+        (self.done, self.ungranted_since) = (done, idle_from);
         let files = self.unreported_files.iter().map(|it| it.1.clone()).collect();
         self.uncommitted_files.extend(self.unreported_files.drain(..));
-        self.report(values, files, load, outbox);
+        Report { values, files, ..self.report(assignment, load) }
     }
 
-    pub fn report_again(&mut self, load: Load, outbox: &mut Outbox) {
+    /// The first report of a session.
+    pub fn report_again(&mut self, assignment: Assignment, load: Load) -> Report {
         let files = self.uncommitted_files.iter().map(|it| it.1.clone()).collect();
-        self.report(self.unlogged.iter().copied().collect(), files, load, outbox);
+        Report {
+            values: self.unlogged.iter().copied().collect(),
+            files,
+            ..self.report(assignment, load)
+        }
     }
 
-    fn report(
-        &mut self,
-        values: Vec<(ValueId, Scalar)>,
-        files: Vec<FileUse>,
-        load: Load,
-        outbox: &mut Outbox,
-    ) {
-        let (done, busy_us, state_bytes) =
-            (self.done, self.busy.as_micros() as u64, load.state_bytes);
-        let histories = self.histories.take();
-        let report = |assignment| Report {
+    /// A report with no values or files.
+    pub fn report(&mut self, assignment: Assignment, load: Load) -> Report {
+        Report {
             assignment,
-            done,
-            values,
-            busy_us,
-            ungranted_us: 0,
-            state_bytes,
-            histories,
-            files,
-        };
-        outbox.tell(|assignment| FromWorker::Report(report(assignment)));
+            done: self.done,
+            values: Vec::new(),
+            busy_us: self.busy.as_micros() as u64,
+            ungranted_us: std::mem::take(&mut self.ungranted).as_micros() as u64,
+            state_bytes: load.state_bytes,
+            histories: self.histories.take(),
+            files: Vec::new(),
+        }
     }
 }
