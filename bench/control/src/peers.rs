@@ -1,14 +1,17 @@
-//! Stand-in nodes and workers, each on a connection of its own.
+//! Stand-in nodes and workers, each on a connection of its own to the leader. Workers reach each other
+//! through channels, so a relayed grant pays for its encodings, but for no network.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use stencil_fixtures::worker::InstantWorker;
 use stencil_net::{Access, Connection, Error, Service, connect};
-use stencil_protocol::Timeouts;
 use stencil_protocol::node::{FromNode, Hello};
-use stencil_protocol::worker::WorkerInfo;
-use tokio::sync::Semaphore;
+use stencil_protocol::worker::{FromWorker, Grant, Report, ToWorker};
+use stencil_protocol::{RankId, Timeouts};
+use tokio::sync::{RwLock, Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use super::{Result, fixtures};
@@ -31,7 +34,9 @@ pub fn peers(
 
 async fn start(machines: u32, workers: u32, leader: &str, access: &Access) -> Result<()> {
     let (mut dials, turns) = (JoinSet::new(), Arc::new(Semaphore::new(DIALS_AT_ONCE)));
+    let mailboxes = Mailboxes::default();
     for machine in 0..machines {
+        let mailboxes = mailboxes.clone();
         let numbers = (machine..workers).step_by(machines as usize).zip(0..);
         let workers: Vec<_> =
             numbers.map(|(n, index)| fixtures::worker(machine, index, n.into())).collect();
@@ -41,7 +46,9 @@ async fn start(machines: u32, workers: u32, leader: &str, access: &Access) -> Re
             let _turn = turns.acquire().await;
             tokio::spawn(node(connect(&leader, &access, Service::Node).await?, hello));
             for info in workers {
-                tokio::spawn(worker(connect(&leader, &access, Service::Worker).await?, info));
+                let connection = connect(&leader, &access, Service::Worker).await?;
+                let (logic, mailboxes) = (InstantWorker::new(info), mailboxes.clone());
+                tokio::spawn(Worker { logic, connection, mailboxes }.run());
             }
             Ok::<_, Error>(())
         });
@@ -59,12 +66,72 @@ async fn node(mut connection: Connection, hello: Hello) -> Result<()> {
     }
 }
 
-async fn worker(mut connection: Connection, info: WorkerInfo) -> Result<()> {
-    let mut worker = InstantWorker::new(info);
-    connection.send(&worker.hello()).await?;
-    loop {
-        for answer in worker.answer(connection.recv().await?) {
-            connection.send(&answer).await?;
+/// A relayed grant, and where to send the reports of the receiver's subtree. Both are encoded.
+type Letter = (Bytes, oneshot::Sender<Bytes>);
+/// Stands in for the links between workers, by rank.
+type Mailboxes = Arc<RwLock<HashMap<RankId, mpsc::UnboundedSender<Letter>>>>;
+
+struct Worker {
+    logic: InstantWorker,
+    connection: Connection,
+    mailboxes: Mailboxes,
+}
+
+impl Worker {
+    async fn run(mut self) -> Result<()> {
+        let (mailbox, mut letters) = mpsc::unbounded_channel::<Letter>();
+        self.connection.send(&self.logic.hello()).await?;
+        loop {
+            tokio::select! {
+                message = self.connection.recv() => match message? {
+                    ToWorker::Relay(grant) => {
+                        let reports = FromWorker::Reports(grant.assignment, self.relay(grant).await?);
+                        self.connection.send(&reports).await?;
+                    }
+                    message => {
+                        if let ToWorker::Join(join) = &message {
+                            self.mailboxes.write().await.insert(join.assignment.rank, mailbox.clone());
+                        }
+                        self.obey(message).await?;
+                    }
+                },
+                Some((grant, parent)) = letters.recv() => {
+                    let reports = self.relay(postcard::from_bytes(&grant)?).await?;
+                    _ = parent.send(postcard::to_stdvec(&reports)?.into());
+                }
+            }
         }
+    }
+
+    async fn obey(&mut self, message: ToWorker) -> Result<()> {
+        for answer in self.logic.answer(message) {
+            self.connection.send(&answer).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs a grant here and in the subtree, and gives all their reports.
+    async fn relay(&mut self, grant: Grant) -> Result<Vec<Report>> {
+        while self.logic.done < grant.from {
+            let overtaken = self.connection.recv().await?;
+            self.obey(overtaken).await?;
+        }
+        let (encoded, mut answers) = (Bytes::from(postcard::to_stdvec(&grant)?), Vec::new());
+        for child in &self.logic.children {
+            let (answer, answered) = oneshot::channel();
+            _ = self.mailboxes.read().await[child].send((encoded.clone(), answer));
+            answers.push(answered);
+        }
+        let assignment = self.logic.assignment.ok_or("a grant was relayed to an idle worker")?;
+        let mut reports = Vec::new();
+        for answer in self.logic.answer(ToWorker::Grant(Grant { assignment, ..grant })) {
+            if let FromWorker::Report(report) = answer {
+                reports.push(report);
+            }
+        }
+        for answer in answers {
+            reports.extend(postcard::from_bytes::<Vec<Report>>(&answer.await?)?);
+        }
+        Ok(reports)
     }
 }

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use stencil_controller::{ConnId, TICK_MS};
 use stencil_fixtures::worker::InstantWorker;
 use stencil_model::PartitionId;
-use stencil_protocol::Attempt;
 use stencil_protocol::worker::*;
+use stencil_protocol::{Assignment, Attempt, Position};
 
 use super::Args;
 use super::ocean::{KERNEL, Ocean};
@@ -20,6 +20,8 @@ pub struct Worker {
     pub is_down: bool,
     /// Each with the step that the job must reach before it is finished.
     grants: VecDeque<(u64, Grant)>,
+    /// The end of its grants that have come only down the tree, unless a direct one has come since.
+    relayed: Position,
     busy_us: f64,
     /// The task time of one step.
     step_us: f64,
@@ -27,13 +29,14 @@ pub struct Worker {
 
 impl Worker {
     pub fn new(info: WorkerInfo) -> Self {
-        let (conn, is_down, grants, busy_us, step_us) = Default::default();
-        Self { logic: InstantWorker::new(info), conn, is_down, grants, busy_us, step_us }
+        let (conn, is_down, grants, relayed, busy_us, step_us) = Default::default();
+        Self { logic: InstantWorker::new(info), conn, is_down, grants, relayed, busy_us, step_us }
     }
 
     /// The leader grants again what this does not say is finished.
     pub fn hello(&mut self) -> FromWorker {
         self.grants.clear();
+        self.relayed = Position(0);
         let FromWorker::Hello(hello) = self.logic.hello() else { unreachable!() };
         let (round_trip_us, builtins) = (ROUND_TRIP_US, vec![KERNEL.into()]);
         FromWorker::Hello(Box::new(Hello { round_trip_us, builtins, ..*hello }))
@@ -51,6 +54,9 @@ pub struct Workers {
     /// The length of a step.
     pub step_us: f64,
     attempt: Option<Attempt>,
+    /// The worker that was last asked to relay a grant, and the reports that have come up to it.
+    root: usize,
+    gathered: Vec<Report>,
     /// How many steps are run, and how many are granted.
     frontier: Option<f64>,
     granted: u64,
@@ -67,6 +73,8 @@ impl Workers {
             is_stalled: false,
             step_us: 0.0,
             attempt: None,
+            root: 0,
+            gathered: Vec::new(),
             frontier: None,
             granted: 0,
             are_loads_stale: true,
@@ -108,13 +116,35 @@ impl Workers {
                 self.finish(index, grant, stores);
             }
         }
+        let reports = std::mem::take(&mut self.gathered);
+        if let Some(root) = self.all[self.root].logic.assignment.filter(|_| !reports.is_empty()) {
+            self.say(self.root, FromWorker::Reports(root, reports));
+        }
     }
 
     pub fn on_message(&mut self, index: usize, message: ToWorker) {
         let worker = &mut self.all[index];
         match message {
             _ if worker.is_down => {}
-            ToWorker::Grant(grant) => self.on_grant(index, grant),
+            ToWorker::Grant(grant) => {
+                worker.relayed = Position(0);
+                let granted = worker.grants.back().map_or(worker.logic.done, |it| it.1.until);
+                match grant.until {
+                    until if until > granted => self.on_grant(index, grant),
+                    until if until > worker.logic.done => {}
+                    _ => self.answer(index, ToWorker::Grant(grant)),
+                }
+            }
+            ToWorker::Relay(grant) => {
+                self.root = index;
+                let is_in_job = |it: &Assignment| it.job == grant.assignment.job;
+                for index in 0..self.all.len() {
+                    if let Some(assignment) = self.all[index].logic.assignment.filter(is_in_job) {
+                        self.all[index].relayed = grant.until;
+                        self.on_grant(index, Grant { assignment, ..grant.clone() });
+                    }
+                }
+            }
             ToWorker::Measure(assignment, most) => {
                 let loads = self.loads(index, most as usize);
                 self.say(index, FromWorker::Loads(assignment, loads));
@@ -127,7 +157,7 @@ impl Workers {
             message => {
                 if let ToWorker::Join(_) | ToWorker::Leave(_) = message {
                     worker.grants.clear();
-                    worker.busy_us = 0.0;
+                    (worker.busy_us, worker.relayed) = (0.0, Position(0));
                 }
                 if let ToWorker::Join(join) = &message
                     && self.attempt < Some(join.assignment.attempt)
@@ -177,7 +207,14 @@ impl Workers {
                 report.busy_us = self.all[index].busy_us as u64;
                 report.state_bytes = self.state_bytes(index);
             }
-            self.say(index, answer);
+            match answer {
+                FromWorker::Report(it)
+                    if it.done <= self.all[index].relayed && it.done > Position(0) =>
+                {
+                    self.gathered.push(it)
+                }
+                answer => self.say(index, answer),
+            }
         }
     }
 

@@ -8,7 +8,7 @@ const ITERATIONS: u64 = 200;
 
 /// A ring that never saves, with two partitions for each worker.
 fn relayed_ring(workers: u32, relay_from: Option<usize>) -> World {
-    let mut world = World::new(Setup { relay_from, ..setup(0, workers) });
+    let mut world = World::new(Setup { relay_from, task_time: 5 * MS, ..setup(0, workers) });
     world.run_for(2 * SECOND);
     let spec = JobSpec { checkpoint_every_ms: Some(1 << 40), ..spec(NAME) };
     world.add_job(spec, ring(2 * workers, ITERATIONS), false);
