@@ -231,6 +231,8 @@ pub enum StoreOrder {
     /// Read these copies from disk for the pending checkpoint, which needs them, and report each
     /// as `Verified` or `Lost`.
     Verify(CheckpointId, Vec<PackId>),
+    /// This checkpoint is still pending, so read again those of its new copies that were read too long ago.
+    Renew(JobId, CheckpointId),
     /// Report each copy whose file is gone as `Lost`, and then report `Present` with this id.
     Confirm(ConfirmationId),
     /// Write or read part of an export, or a page of a record, and report `StoreRequestDone`.

@@ -14,6 +14,8 @@ use super::blocks::{BLOCK_BYTES, Block, evict};
 
 /// A medium can rot with no change to a file's stamp, so a reading counts only for this long.
 const TRUST_MAX: Duration = Duration::from_secs(30);
+/// While its checkpoint waits for other copies, a reading of this age is repeated (`journal/fresh-readings.md`).
+const RENEWAL_AGE: Duration = Duration::from_secs(22);
 /// File systems keep times at least this finely.
 const TIME_GRAIN_MAX: Duration = Duration::from_secs(2);
 
@@ -43,6 +45,21 @@ impl ReadBack {
     /// Whether it is recent, and is of this file, which nothing has changed since.
     pub(super) fn vouches_for(&self, file: &File) -> bool {
         self.ended.elapsed() < TRUST_MAX && Stamp::of(file) == Some(self.stamp)
+    }
+
+    /// When it ended, if it will soon be too old to count.
+    pub(crate) fn aging_since(&self) -> Option<Instant> {
+        Some(self.ended).filter(|it| it.elapsed() >= RENEWAL_AGE)
+    }
+
+    /// The evidence once the whole file has been read again, and found sound.
+    pub(crate) fn renewed(self) -> Self {
+        Self { ended: Instant::now(), ..self }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn aged(self, seconds: u64) -> Self {
+        Self { ended: self.ended - Duration::from_secs(seconds), ..self }
     }
 }
 

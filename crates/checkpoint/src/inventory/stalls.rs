@@ -16,6 +16,8 @@ const EXTRA_MS_MAX: u64 = 60_000;
 const HUNG_MS: u64 = SHUN_MS / 2;
 /// No job is held back for a store that is this late. It leaves time to commit within a minute.
 const AWAITED_MS_MAX: u64 = 30_000;
+/// A store is not called slow until the others have waited for it this long, which is what a copy takes.
+const SLOW_MS_MIN: u64 = 2_000;
 
 /// What a store has been asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +36,10 @@ pub(super) struct Backlog {
     pub late_at_ms: Option<u64>,
     /// How much longer than others it may take, since it has answered late before.
     extra_ms: u64,
+    /// Since when it has had open questions, and whether it has read a copy in that time.
+    busy: Option<(u64, bool)>,
+    /// When a store that was asked along with it, and is still reading, has proved much slower.
+    outruns_at_ms: u64,
 }
 
 impl Backlog {
@@ -49,6 +55,7 @@ impl Backlog {
             self.extra_ms = EXTRA_MS_MAX.min(self.extra_ms + 2 * (now_ms - due_ms));
         }
         self.late_at_ms = None;
+        self.busy.get_or_insert((now_ms, true)).1 = true;
     }
 
     pub fn is_late(&self, now_ms: u64) -> bool {
@@ -71,10 +78,17 @@ impl Inventory {
                 backlog.due_ms = None;
             }
             let bytes = match backlog.questions.front() {
-                None => continue,
+                None => {
+                    if let Some((since_ms, _)) = backlog.busy.take() {
+                        backlog.outruns_at_ms =
+                            self.now_ms + SLOW_MS_MIN.max(self.now_ms - since_ms);
+                    }
+                    continue;
+                }
                 Some(&Question::Verification(it)) => self.copies.get(it).map_or(0, |it| it.bytes),
                 Some(Question::Confirmation(_)) => 0,
             };
+            backlog.busy.get_or_insert((self.now_ms, false));
             let patience_ms = self.stall_ms + backlog.extra_ms + bytes / DISK_BYTES_PER_MS_MIN;
             let due_ms = *backlog.due_ms.get_or_insert(self.now_ms + patience_ms);
             if self.now_ms >= due_ms + SHUN_MS {
@@ -116,11 +130,33 @@ impl Inventory {
     /// than five. The wait ends if one of the three has hung, and another holder can be read.
     pub(super) fn stalled_packs(&self) -> impl Iterator<Item = PackId> {
         let stalled = self.connected().filter(|name| self.is_stalled(name));
-        stalled.flat_map(|name| self.packs_on(name)).filter(|&pack| {
-            let late = self.holders(pack).filter(|holder| self.is_stalled(holder)).count();
-            let has_source = late < self.holders(pack).count();
-            self.is_short_without_stalled(pack)
-                && (late < COPIES || (has_source && self.holders(pack).any(|it| self.is_hung(it))))
+        self.slowly_read_packs().chain(stalled.flat_map(|name| self.packs_on(name)).filter(
+            |&pack| {
+                let late = self.holders(pack).filter(|holder| self.is_stalled(holder)).count();
+                let has_source = late < self.holders(pack).count();
+                self.is_short_without_stalled(pack)
+                    && (late < COPIES
+                        || (has_source && self.holders(pack).any(|it| self.is_hung(it))))
+            },
+        ))
+    }
+
+    /// The packs that one holder has yet to read, although it is at work, while the other two have finished
+    /// all their reading and then waited as long again. A fourth copy is quicker than that disk.
+    fn slowly_read_packs(&self) -> impl Iterator<Item = PackId> {
+        let is_ahead = |name: &&MachineName| {
+            let backlog = &self.machines[*name].backlog;
+            backlog.busy.is_none() && backlog.outruns_at_ms <= self.now_ms
+        };
+        let slow = self.machines.values().filter(|it| {
+            it.backlog
+                .busy
+                .is_some_and(|(ms, has_read)| has_read && ms + SLOW_MS_MIN <= self.now_ms)
+        });
+        let unread = slow.flat_map(|it| it.verifications.iter().filter(|it| !it.1.is_passed));
+        unread.map(|it| *it.0).filter(move |&pack| {
+            self.holders(pack).count() == COPIES
+                && self.holders(pack).filter(is_ahead).count() == COPIES - 1
         })
     }
 

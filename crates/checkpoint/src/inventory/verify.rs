@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use stencil_model::FieldId;
 use stencil_protocol::node::{StoreOrder, ToNode};
-use stencil_protocol::{CheckpointId, MachineName, PackId};
+use stencil_protocol::{CheckpointId, MachineName, PackId, ShardId};
 
 use super::ConfirmationStatus;
 use super::Inventory;
@@ -49,6 +49,18 @@ impl Inventory {
     pub fn bytes_to_reread(&self, manifest: &Manifest, reread: Reread) -> u64 {
         let entries = reread.packs(manifest).filter_map(|pack| self.copies.get(pack));
         entries.map(|entry| entry.bytes).fold(0, u64::saturating_add)
+    }
+
+    /// Asks the holders of the pending checkpoint's new packs to keep their readings of those fresh.
+    /// It costs O(machines).
+    pub fn request_renewal(&self, manifest: &Manifest) -> Vec<(MachineName, ToNode)> {
+        let (job, Some(checkpoint)) = (manifest.job(), manifest.pending()) else { return vec![] };
+        let first = |checkpoint| PackId { job, checkpoint, shard: ShardId(0), field: FieldId(0) };
+        let new = first(checkpoint)..first(checkpoint.next());
+        let holders =
+            self.machines.iter().filter(|it| it.1.packs.range(new.clone()).next().is_some());
+        let order = ToNode::Store(StoreOrder::Renew(job, checkpoint));
+        holders.map(|(name, _)| (name.clone(), order.clone())).collect()
     }
 
     /// Begins a round of verification, and returns the packs to read. What was read

@@ -5,6 +5,8 @@ mod error;
 mod marks;
 mod reader;
 mod scrubber;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -38,6 +40,8 @@ pub struct Store<D: Disk> {
     disk: D,
     /// Held from changing a pack's name on disk until the list agrees.
     naming: Mutex<()>,
+    /// Held while readings are renewed, so that this takes only one stream's share of the disk.
+    renewing: Mutex<()>,
     /// Never held while the disk is in use.
     state: Mutex<State>,
     serials: AtomicU64,
@@ -49,7 +53,7 @@ struct State {
     watcher: Option<Box<dyn FnMut(FromNode) + Send>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 struct Listing {
     bytes: u64,
     /// Tells this copy from one that replaces it.
@@ -94,7 +98,8 @@ impl<D: Disk> Store<D> {
         }
         // A pack is synced before it gets its name, but a crash may have left the name unsynced.
         disk.sync_folder()?;
-        Ok(Self { disk, naming: Mutex::new(()), state: Mutex::new(state), serials: 1.into() })
+        let (naming, renewing) = Default::default();
+        Ok(Self { disk, naming, renewing, state: Mutex::new(state), serials: 1.into() })
     }
 
     /// Every pack, with its size.
@@ -162,6 +167,11 @@ impl<D: Disk> Store<D> {
         self.state.lock().packs.get(&pack).copied()
     }
 
+    /// Whether this copy has been neither deleted nor replaced.
+    fn lists(&self, pack: PackId, copy: Listing) -> bool {
+        self.listing(pack).is_some_and(|it| it.serial == copy.serial)
+    }
+
     fn next_serial(&self) -> u64 {
         self.serials.fetch_add(1, Ordering::Relaxed)
     }
@@ -169,7 +179,7 @@ impl<D: Disk> Store<D> {
     /// Reports a copy that could not be read as lost, unless it was deleted or replaced meanwhile.
     fn report_lost(&self, pack: PackId, listing: Listing, why: &StoreError) {
         let _naming = self.naming.lock();
-        if why.is_shortage() || self.listing(pack) != Some(listing) {
+        if why.is_shortage() || !self.lists(pack, listing) {
             return;
         }
         let mut state = self.state.lock();

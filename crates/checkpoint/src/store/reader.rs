@@ -15,7 +15,7 @@ use crate::pack::{CHECKSUM_BYTES, CHUNK_BYTES, Damage, Decoder, Header, file_nam
 pub struct PackReader<'a, D: Disk> {
     store: &'a Store<D>,
     pack: PackId,
-    listing: Listing,
+    pub(super) listing: Listing,
     file: D::File,
     /// The header that comes out first.
     header: Option<Vec<u8>>,
@@ -103,7 +103,7 @@ impl<D: Disk> PackReader<'_, D> {
 
     /// Whether the copy being read is still the store's.
     pub(super) fn is_listed(&self) -> bool {
-        self.store.listing(self.pack) == Some(self.listing)
+        self.store.lists(self.pack, self.listing)
     }
 
     fn fill(&mut self) -> Result<(), StoreError> {

@@ -1,11 +1,13 @@
 //! Finding lost copies before a restore needs them.
 
+use std::collections::BTreeSet;
+
 use stencil_protocol::node::FromNode;
-use stencil_protocol::{CheckpointId, ConfirmationId, PackId};
+use stencil_protocol::{CheckpointId, ConfirmationId, JobId, PackId};
 
 use super::{Listing, PackReader, Store, StoreError, read_header, set_aside};
-use crate::Disk;
 use crate::pack::{CHUNK_BYTES, Damage, Decoder, file_name, parse_file_name};
+use crate::{Disk, ReadBack};
 
 /// To read this much takes about a quarter of a second, on the slowest disk that we advise.
 const REREAD_BYTES_SMALL: u64 = 64 << 20;
@@ -30,23 +32,43 @@ impl<D: Disk> Store<D> {
     /// provided that they were read behind their writer and are unchanged since.
     pub fn verify(&self, checkpoint: CheckpointId, packs: &[PackId]) {
         let bytes: u64 = packs.iter().filter_map(|&it| self.listing(it)).map(|it| it.bytes).sum();
-        let read = |pack: PackId| {
-            if bytes > REREAD_BYTES_SMALL
+        let is_vouched_for = |pack: PackId| {
+            let read = self.listing(pack).and_then(|it| it.read_back);
+            bytes > REREAD_BYTES_SMALL
                 && pack.checkpoint == checkpoint
-                && let Some(read) = self.listing(pack).and_then(|it| it.read_back)
-                && self.disk.is_vouched_for(&file_name(pack), &read)
-            {
-                return Ok(());
-            }
-            let mut reader = self.read(pack, None)?;
-            reader.evict();
-            while reader.next_chunk()?.is_some() {}
-            Ok::<_, StoreError>(())
+                && read.is_some_and(|it| self.disk.is_vouched_for(&file_name(pack), &it))
         };
-        // A read that fails reports the loss itself.
-        for &pack in packs.iter().filter(|&&pack| read(pack).is_ok()) {
-            self.state.lock().report(FromNode::Verified { checkpoint, pack });
+        // These come first, or their evidence would grow old while the others are read.
+        let (fresh, others): (Vec<_>, Vec<_>) = packs.iter().partition(|&&it| is_vouched_for(it));
+        let read = others.into_iter().filter(|&it| is_vouched_for(it) || self.reread(it).is_ok());
+        for pack in fresh.into_iter().chain(read) {
+            self.report(FromNode::Verified { checkpoint, pack });
         }
+    }
+
+    /// Reads those of a pending checkpoint's new copies whose evidence will soon be too old, the oldest
+    /// first, so that [`Self::verify`] need not. It does nothing while an earlier call is at work.
+    pub fn renew(&self, job: JobId, checkpoint: CheckpointId) {
+        let Some(_renewing) = self.renewing.try_lock() else { return };
+        let packs = self.packs().into_iter().map(|it| it.0);
+        let new = packs.filter(|it| (it.job, it.checkpoint) == (job, checkpoint));
+        let aging = |pack| Some((self.listing(pack)?.read_back?.aging_since()?, pack));
+        for (_, pack) in BTreeSet::from_iter(new.filter_map(aging)) {
+            aging(pack).inspect(|_| drop(self.reread(pack)));
+        }
+    }
+
+    /// Reads a copy from the medium, and renews its evidence. A read that fails reports the loss itself.
+    fn reread(&self, pack: PackId) -> Result<(), StoreError> {
+        let mut reader = self.read(pack, None)?;
+        reader.evict();
+        while reader.next_chunk()?.is_some() {}
+        let mut state = self.state.lock();
+        if let Some(it) = state.packs.get_mut(&pack).filter(|it| it.serial == reader.listing.serial)
+        {
+            it.read_back = it.read_back.map(ReadBack::renewed);
+        }
+        Ok(())
     }
 
     /// Reports `Present`, after whatever [`Self::check_presence`] finds.

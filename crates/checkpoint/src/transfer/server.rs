@@ -114,6 +114,7 @@ async fn run(
                 sessions.spawn(async move |store| match order {
                     StoreOrder::Copy(pack, from) => session::copy(store, &access, pack, &from).await,
                     StoreOrder::Verify(checkpoint, packs) => store.verify(checkpoint, &packs),
+                    StoreOrder::Renew(job, checkpoint) => store.renew(job, checkpoint),
                     StoreOrder::Confirm(id) => store.confirm(id),
                     StoreOrder::Delete(packs) => store.delete(&packs),
                     StoreOrder::Request(id, request) => store.run_store_request(id, &request),

@@ -85,6 +85,21 @@ fn a_new_copy_that_goes_bad_while_the_last_is_awaited_does_not_count() {
     assert!(world.job("job").checkpoint > before);
 }
 
+#[test]
+fn readings_are_renewed_only_while_a_long_save_is_pending() {
+    let (mut world, mut driver) = running(3, |_| ());
+    world.machines[2].unsynced = Some(Vec::new());
+    driver.run(&mut world, 10_000);
+    assert_eq!(world.machines[0].renewals, 0);
+    driver.run(&mut world, 12_000);
+    let renewals = world.machines[0].renewals;
+    assert!(renewals > 0 && world.machines[2].renewals == 0);
+    let late = world.machines[2].unsynced.take().unwrap();
+    late.into_iter().for_each(|pack| world.store_pack(2, pack));
+    driver.run(&mut world, 30_000);
+    assert_eq!(world.machines[0].renewals, renewals);
+}
+
 /// A job whose record has hundreds of pages in the stores, and which has just saved.
 pub fn with_pages(machines: usize) -> (World, Driver, Vec<PackId>) {
     let (mut world, mut driver) = running(machines, |spec| spec.record_page_bytes = 8);

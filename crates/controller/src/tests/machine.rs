@@ -42,6 +42,8 @@ pub struct Machine {
     /// The requests to read a copy again that wait in its connection, and whether they wait for a tick.
     pub verifications: Vec<(ConnId, CheckpointId, PackId)>,
     pub is_slow_to_read: bool,
+    /// How many times it has been told to renew its readings.
+    pub renewals: usize,
     pub drivers: BTreeSet<JobId>,
     /// They wait here until a test has them done.
     pub store_requests: Vec<StoreRequestId>,
@@ -106,6 +108,7 @@ impl Machine {
             reads: 0,
             verifications: Vec::new(),
             is_slow_to_read: false,
+            renewals: 0,
             drivers,
             store_requests,
             draft: None,
@@ -118,6 +121,7 @@ impl Machine {
             ToNode::Store(StoreOrder::Delete(packs)) => {
                 self.packs.retain(|pack| !packs.contains(pack))
             }
+            ToNode::Store(StoreOrder::Renew(..)) => self.renewals += 1,
             ToNode::StartDriver { job, .. } => _ = self.drivers.insert(job),
             ToNode::StopDriver(job) => _ = self.drivers.remove(&job),
             ToNode::Store(StoreOrder::Request(id, request)) => {

@@ -166,6 +166,8 @@ impl World {
             Action::Store(StoreOrder::Verify(checkpoint, packs)) => {
                 self.verify_packs(pid, checkpoint, packs)
             }
+            // Simulated disks read nothing behind their writers, so there is no evidence to renew.
+            Action::Store(StoreOrder::Renew(..)) => {}
             Action::Store(StoreOrder::Confirm(id)) => {
                 self.use_store(pid, |store| store.confirm(id))
             }

@@ -11,6 +11,9 @@ use crate::state::Job;
 const INHERITED_BYTES_SMALL: u64 = 16 << 20;
 /// It must also inherit so many times what is new, since that takes room beside the saved checkpoint.
 const INHERITED_FACTOR_MIN: u64 = 5;
+/// Once a proof has lasted this long, the holders are told so often to renew their oldest readings.
+const RENEWAL_DELAY_MS: u64 = 16_000;
+const RENEWAL_PERIOD_MS: u64 = 2_000;
 
 /// The evidence comes in the steps of [`Step`]. It covers the checkpoint's packs, and the pages of
 /// the record that a new driver would need with it. If a failure undoes a step, all are taken again,
@@ -29,6 +32,7 @@ pub(super) struct Proof {
     next_page: u64,
     /// Whether that has risen since the last question.
     has_read_on: bool,
+    renew_at_ms: u64,
 }
 
 enum Step {
@@ -99,7 +103,10 @@ impl Proof {
         let manifest = &job.checkpoints.manifest;
         if self.checkpoint != manifest.pending() {
             (self.checkpoint, self.step) = (manifest.pending(), Step::default());
-            self.next_page = 0;
+            (self.next_page, self.renew_at_ms) = (0, now_ms + RENEWAL_DELAY_MS);
+        } else if now_ms >= self.renew_at_ms {
+            self.renew_at_ms = now_ms + RENEWAL_PERIOD_MS;
+            registry.tell_nodes(out, inventory.request_renewal(manifest));
         }
         loop {
             self.step = match &mut self.step {
