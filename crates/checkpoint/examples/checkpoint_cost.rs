@@ -47,7 +47,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
         stores.iter().for_each(|store| store.obey(StoreOrder::Delete(old.into_iter().collect())));
     }
     let partitions = (0..count).map(PartitionId).collect();
-    let read = [PackRead { pack: saved.ok_or("no rounds")?, partitions, holders }];
+    let read =
+        [PackRead { pack: saved.ok_or("no rounds")?, partitions, holders, is_first_own: true }];
     measure("restore", gib, read_packs(&access, Default::default(), &read))
         .await
         .map_err(|_| "unreadable")?;

@@ -1,7 +1,9 @@
 //! Between two workers of one job. A link that cannot reconnect is broken, and means a rollback.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
-use stencil_model::{Accumulator, PartitionId, Scalar, Side};
+use stencil_model::{Accumulator, FieldId, PartitionId, Scalar, Side};
 
 use crate::worker::{Grant, Report};
 use crate::*;
@@ -52,7 +54,7 @@ pub enum Content {
 
 /// A moving partition travels as one stream of bytes, at the pace that its receiver sets.
 /// Counts run from the start of the stream, so a repeat changes nothing.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Transfer {
     /// From the sender: the partition has stopped, and can be sent.
     Offer(StreamSize),
@@ -71,7 +73,14 @@ pub enum Transfer {
         /// So have all the bytes before this.
         until: u64,
     },
+    /// From the sender, before its offer: the partition has stopped, and stores may have some of it.
+    Unchanged(Unchanged),
+    /// The answer: these fields have been read from stores, so the stream is to leave them out.
+    Loaded(Vec<FieldId>),
 }
+
+/// For each field that no step has written since, the checkpoint that it was given to.
+pub type Unchanged = BTreeMap<FieldId, CheckpointId>;
 
 /// The length of a moving partition's stream, in bytes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -30,7 +30,7 @@ pub use dice::Dice;
 pub use faults::{Mishap, StoredLog, ZONE_SEEDS};
 pub use moment::{Entry, Moment};
 pub use plate::{flawed_plate, layered_plate, plate};
-pub use ring::{fickle_ring, other_ring, ring, ring_of_several_kernels};
+pub use ring::{fickle_ring, other_ring, ring, ring_of_several_kernels, ring_with_table};
 pub use run::{run, run_program};
 pub use setup::{
     BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GHOST_ZONE_SEEDS, GRAY_SEEDS,

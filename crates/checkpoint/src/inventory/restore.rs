@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_model::PartitionId;
+use stencil_model::{FieldId, PartitionId};
 use stencil_protocol::worker::PackRead;
 use stencil_protocol::{MachineName, PackId};
 
@@ -14,6 +14,10 @@ use crate::copysets::place;
 const STREAMS_MAX: usize = 4;
 const STREAM_BYTES_MIN: u64 = 64 << 20;
 
+/// How many partitions of each field a machine has been chosen to send to others. Those under no
+/// field are a handicap, which counts for all.
+type Queues<'a> = BTreeMap<(&'a MachineName, Option<FieldId>), usize>;
+
 impl Inventory {
     /// What a worker on `reader` must read to restore these partitions, or else the machines to
     /// wait for. With no saved checkpoint there is nothing to read.
@@ -22,6 +26,17 @@ impl Inventory {
         manifest: &Manifest,
         reader: &MachineName,
         partitions: &[PartitionId],
+    ) -> Result<Vec<PackRead>, Vec<MachineName>> {
+        self.plan_reads(manifest, reader, partitions, &mut Queues::new())
+    }
+
+    /// The same for one of many readers, which share the holders evenly if they share `queues`.
+    pub fn plan_reads<'a>(
+        &'a self,
+        manifest: &Manifest,
+        reader: &MachineName,
+        partitions: &[PartitionId],
+        queues: &mut Queues<'a>,
     ) -> Result<Vec<PackRead>, Vec<MachineName>> {
         let mut wanted = BTreeMap::<PackId, Vec<PartitionId>>::new();
         for (&field, &checkpoint) in manifest.sources() {
@@ -37,7 +52,7 @@ impl Inventory {
         if wanted.keys().any(|&pack| self.copies.get(pack).is_none()) {
             return Err(self.needed_for(manifest, wanted.into_keys()));
         }
-        Ok(wanted.iter().flat_map(|(&pack, wanted)| self.reads(pack, wanted, reader)).collect())
+        Ok(wanted.iter().flat_map(|(&pack, it)| self.reads(pack, it, reader, queues)).collect())
     }
 
     /// The machines that may hold packs of the saved checkpoint which no connected machine has.
@@ -71,25 +86,29 @@ impl Inventory {
 
     /// Reads from the reader's own machine, or else a part from each holder at once. A large pack is
     /// read in several parts even from one holder, since one stream is limited by one core.
-    fn reads(&self, pack: PackId, wanted: &[PartitionId], reader: &MachineName) -> Vec<PackRead> {
+    fn reads<'a>(
+        &'a self,
+        pack: PackId,
+        wanted: &[PartitionId],
+        reader: &MachineName,
+        queues: &mut Queues<'a>,
+    ) -> Vec<PackRead> {
         let mut names: Vec<_> = self.holders(pack).collect();
-        let own = names.iter().position(|&name| name == reader);
         let streams = self.copies.get(pack).map_or(0, |entry| entry.bytes / STREAM_BYTES_MIN);
         let streams = (streams as usize).clamp(1, STREAMS_MAX);
-        let (first, parts) = match own {
-            Some(own) => (own, streams),
-            None => {
-                let spread = (place(reader).0 >> 32) + u64::from(pack.field.0);
-                ((spread % names.len() as u64) as usize, streams.next_multiple_of(names.len()))
-            }
-        };
-        names.rotate_left(first);
+        let parts = streams.next_multiple_of(if names.contains(&reader) { 1 } else { names.len() });
+        let first = ((place(reader).0 >> 32) + u64::from(pack.field.0)) % names.len() as u64;
+        names.rotate_left(first as usize);
         let read = |part: &[PartitionId]| {
-            let mut in_turn = names.clone();
-            in_turn.sort_by_key(|name| self.is_stalled(name));
-            names.rotate_left(own.is_none().into());
-            let holders = in_turn.into_iter().map(|name| self.machines[name].store).collect();
-            PackRead { pack, partitions: part.to_vec(), holders }
+            let queue = |name| [None, Some(pack.field)].map(|it| queues.get(&(name, it)).copied());
+            let queue = |name| queue(name).into_iter().flatten().sum::<usize>();
+            names.sort_by_key(|&name| (self.is_stalled(name), name != reader, queue(name)));
+            let is_first_own = names[0] == reader;
+            if !is_first_own {
+                *queues.entry((names[0], Some(pack.field))).or_default() += part.len();
+            }
+            let holders = names.iter().map(|&name| self.machines[name].store).collect();
+            PackRead { pack, partitions: part.to_vec(), holders, is_first_own }
         };
         wanted.chunks(wanted.len().div_ceil(parts)).map(read).collect()
     }

@@ -70,7 +70,7 @@ async fn write(
 
 fn read_all(field: u32, data: &Partitions, holders: &[SocketAddr]) -> PackRead {
     let partitions = data.iter().map(|(id, _)| *id).collect();
-    PackRead { pack: pack_id(field), partitions, holders: holders.to_vec() }
+    PackRead { pack: pack_id(field), partitions, holders: holders.to_vec(), is_first_own: false }
 }
 
 /// Three nodes, the first two of which hold pack 0.

@@ -12,7 +12,7 @@ use super::checkpoint::cap::LostWorkCap;
 use super::checkpoint::record::RecordKeeper;
 use super::cluster::memory_admission::MemoryAdmission;
 use super::health::{DISTANT_MS, JobNeeds};
-use super::job::{Committer, Driver, Hosting, Notices, Ranks, Topic};
+use super::job::{Committer, Driver, Hosting, Notices, Ranks, Sources, Topic};
 use super::observe::account::Accountant;
 use super::observe::ledger::Ledger;
 use super::observe::load_cache::LoadCache;
@@ -35,6 +35,7 @@ pub struct JobCoordinator {
     pub hosting: Hosting,
     pub memory_admission: MemoryAdmission,
     pub ranks: Ranks,
+    pub sources: Sources,
     pub committer: Committer,
     pub balancer: Balancer,
     pub checkpoints: Checkpointer,

@@ -6,8 +6,8 @@ mod orders;
 mod reports;
 
 pub use orders::{
-    Entry, GhostZones, Grant, Instance, Join, Lease, Order, PackRead, Patch, Plan, Secured, Shard,
-    ShardWrite, StoreSet, ToWorker,
+    Entry, GhostZones, Grant, Instance, Join, Lease, Order, PackRead, Patch, Plan, SavedField,
+    Secured, Shard, ShardWrite, StoreSet, ToWorker,
 };
 pub use reports::{
     Cause, FromWorker, Hello, KernelHistory, Loads, PartitionLoad, ProbeReply, Report, RunningTask,

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Arg, Declaration, FieldId, Iteration, KernelId, PartitionId, Schema, Selection, Slice, ValueId,
+    Arg, Buffer, Declaration, FieldId, Iteration, KernelId, PartitionId, Schema, Selection, Slice,
+    ValueId,
 };
 use stencil_placement::SharePatch;
 use stencil_template::{Fixup, Halos, Template, TemplateId};
@@ -62,6 +63,8 @@ pub enum ToWorker {
     /// The answer to [`super::FromWorker::IsCurrent`], which a quorum has confirmed. It is `None`
     /// for an unknown job, which may be another cluster's.
     IsCurrent(Option<bool>),
+    /// Where stores hold the partitions that the patch at this position brings. It precedes that grant.
+    Sources(Assignment, Position, Vec<PackRead>),
     /// To the root: every rank is to run these blocks, so pass them down the reduction tree.
     Relay(Grant),
 }
@@ -102,7 +105,12 @@ pub struct PackRead {
     pub partitions: Vec<PartitionId>,
     /// The stores that hold it, the nearest first.
     pub holders: Vec<SocketAddr>,
+    /// Whether the first is on the reader's machine.
+    pub is_first_own: bool,
 }
+
+/// One partition's field, as it was read from this checkpoint.
+pub type SavedField = (PartitionId, FieldId, CheckpointId, Buffer);
 
 /// Leave to run up to a position. In steady state it is the only message that a worker gets, and
 /// it answers each with one [`super::Report`]. Each grant begins where the one before ended.

@@ -34,9 +34,10 @@ use std::time::{Duration, Instant};
 
 use stencil_model::{Buffer, FieldId, KernelLoader, PartitionId};
 use stencil_protocol::worker::{
-    FromWorker, Hello, Join, PackRead, ProbeReply, ShardWrite, ToWorker, WorkerFault, WorkerInfo,
+    FromWorker, Hello, Join, PackRead, ProbeReply, SavedField, ShardWrite, ToWorker, WorkerFault,
+    WorkerInfo,
 };
-use stencil_protocol::{Assignment, CheckpointId, JobId, PackId, Term};
+use stencil_protocol::{Assignment, CheckpointId, JobId, PackId, Position, Term};
 
 pub(crate) use self::board::{Board, Reach};
 pub use self::core::Core;
@@ -54,7 +55,7 @@ use self::waiting_room::WaitingRoom;
 pub type ShardData = Vec<(FieldId, Vec<(PartitionId, Arc<Buffer>)>)>;
 
 /// The fields that were read from a checkpoint, or else a pack that could not be read.
-pub type Restored = Result<Vec<(PartitionId, FieldId, Buffer)>, PackId>;
+pub type Restored = Result<Vec<SavedField>, PackId>;
 
 /// What the engine needs done. Actions of one kind must be carried out in order.
 #[derive(Debug)]
@@ -126,6 +127,8 @@ pub struct Engine {
     earlier: EarlierAttempts,
     waiting_room: WaitingRoom,
     move_budget: Budget,
+    /// Advice for the next grant. It may come before the order to join.
+    sources: Vec<(Assignment, Position, Vec<PackRead>)>,
     clock: Clock,
     actions: VecDeque<Action>,
 }
@@ -149,6 +152,7 @@ impl Engine {
             earlier: EarlierAttempts::default(),
             waiting_room: WaitingRoom::default(),
             move_budget: Budget::default(),
+            sources: Vec::new(),
             clock: Arc::new(move || start.elapsed()),
             actions: VecDeque::new(),
         }
@@ -189,7 +193,11 @@ impl Engine {
             }
             _ if !self.welcomed => {}
             ToWorker::Join(join) => self.on_join(*join),
+            ToWorker::Sources(to, position, reads) => self.sources.push((to, position, reads)),
             ToWorker::Grant(grant) => {
+                for (to, position, reads) in std::mem::take(&mut self.sources) {
+                    self.in_assignment(to, |run| run.on_sources(position, reads));
+                }
                 if grant.entries.iter().any(|entry| entry.order.declares_native_kernel()) {
                     self.dedicated_to = Some(grant.assignment.job);
                 }

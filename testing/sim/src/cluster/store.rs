@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use stencil_checkpoint::{MemoryDisk, Store, StoreError, pack};
-use stencil_model::{Buffer, FieldId, PartitionId};
+use stencil_model::PartitionId;
 use stencil_protocol::node::{StoreRequest, StoreRequestId};
-use stencil_protocol::worker::PackRead;
+use stencil_protocol::worker::{PackRead, SavedField};
 use stencil_protocol::{Assignment, CheckpointId, PackId};
 
 use crate::{Host, Micros, Pid, SECOND, World};
@@ -19,7 +19,7 @@ pub(super) type Wanted = Rc<()>;
 type Done<T> = Box<dyn FnOnce(&mut World, Option<T>)>;
 /// Taken by whichever comes first: the store's answer, or the timeout.
 type Answer<T> = Rc<Cell<Option<Done<T>>>>;
-type Restored = Vec<(PartitionId, FieldId, Buffer)>;
+type Restored = Vec<SavedField>;
 
 impl World {
     pub(super) fn restore_packs(
@@ -30,7 +30,7 @@ impl World {
     ) -> Wanted {
         let wanted = Wanted::default();
         let so_far = Rc::new(RefCell::new(Some((reads.len(), Restored::new()))));
-        for PackRead { pack, partitions, holders } in reads {
+        for PackRead { pack, partitions, holders, .. } in reads {
             let (so_far, wanted) = (so_far.clone(), Rc::downgrade(&wanted));
             let done = move |world: &mut Self, bytes: Option<Vec<u8>>| {
                 let Some((left, mut all)) = wanted.upgrade().and(so_far.take()) else { return };
@@ -40,7 +40,9 @@ impl World {
                 };
                 let parts = pack::decode(pack, &bytes).expect("a store gives only sound copies");
                 all.extend(
-                    parts.into_iter().map(|(partition, data)| (partition, pack.field, data)),
+                    parts
+                        .into_iter()
+                        .map(|(partition, data)| (partition, pack.field, pack.checkpoint, data)),
                 );
                 if left == 1 {
                     world.tell_worker(pid, |engine| engine.on_restored(assignment, Ok(all)));

@@ -331,6 +331,12 @@ impl World {
         {
             self.complain(why);
         }
+        if let Content::Transfer(_, Transfer::Loaded(fields)) = &header.content {
+            self.count(match fields.is_empty() {
+                true => "a moving partition is not read from stores",
+                false => "a moving partition is read from stores",
+            });
+        }
         if let Content::Transfer(_, Transfer::Offer(_)) = header.content
             && let Some(&receiver) = self.network.listeners.get(&address)
         {

@@ -1,8 +1,8 @@
-//! A drain moves partitions in one patch, whichever process fails while they travel.
+//! Partitions move in one patch, from their old owners or from stores, whichever process fails meanwhile.
 
 use stencil_protocol::client::{Moves, Request};
-use stencil_protocol::peer::{Content, Header};
-use stencil_sim::Entry;
+use stencil_protocol::peer::{Content, Header, Transfer};
+use stencil_sim::{Entry, ring_with_table};
 
 use crate::*;
 
@@ -119,5 +119,118 @@ fn workers_exchange_all_their_partitions_within_a_tiny_budget_between_checkpoint
         assert_eq!(counts["a partition moves"], 6 * PARTITIONS);
         assert!(counts["a move uses its receiver's budget"] > 0);
         assert!(!counts.keys().any(|path| path.starts_with("a rollback")));
+    }
+}
+
+const TABLES: u64 = 12;
+const READ: &str = "a moving partition is read from stores";
+const NOT_READ: &str = "a moving partition is not read from stores";
+
+/// A ring with a table that is rewritten in each `period`, just after its second checkpoint.
+fn saved_ring(seed: u64, period: u64) -> World {
+    let mut world = World::new(Setup { move_budget: 1 << 10, task_time: 5 * MS, ..setup(seed, 6) });
+    world.run_for(2 * SECOND);
+    let program = ring_with_table(period, TABLES as u32, 600);
+    world.add_job(JobSpec { workers: Some(4), ..spec(NAME) }, program, false);
+    wait_for_event(&mut world, is_saved);
+    wait_for_event(&mut world, is_saved);
+    world
+}
+
+fn move_all(world: &mut World) {
+    let moves = Moves::Count(TABLES as u32);
+    world.request(|key| Request::Move { key, name: NAME.into(), moves });
+}
+
+fn rollbacks(counts: &Counts) -> u64 {
+    counts.iter().filter(|it| it.0.starts_with("a rollback to")).map(|it| it.1).sum()
+}
+
+/// Runs until an old owner's word of unchanged fields arrives, and returns the new owner.
+fn wait_for_unchanged(world: &mut World) -> Pid {
+    wait(world, |moment| {
+        let Moment::Frame(worker, frame) = moment else { return None };
+        let (Header { content, .. }, _) = postcard::take_from_bytes(frame).unwrap();
+        matches!(content, Content::Transfer(_, Transfer::Unchanged(_))).then_some(*worker)
+    })
+}
+
+#[test]
+fn an_unchanged_field_comes_from_stores_in_every_move_and_after_a_rollback() {
+    let mut world = saved_ring(0, u64::MAX);
+    for _ in 0..2 {
+        move_all(&mut world);
+        wait_for_unchanged(&mut world);
+        wait_for_event(&mut world, is_saved);
+        wait_for_event(&mut world, is_saved);
+    }
+    let worker =
+        wait(&mut world, |it| if let Moment::Task(pid, _) = it { Some(*pid) } else { None });
+    world.kill(worker);
+    wait_for_event(&mut world, is_resumed);
+    wait_for_event(&mut world, is_saved);
+    move_all(&mut world);
+    wait_for_unchanged(&mut world);
+    let counts = conclude(world);
+    assert_eq!((counts[READ], counts.get(NOT_READ)), (3 * TABLES, None));
+}
+
+/// The table is written before, during or after a save, and a stale one would change the answer.
+#[test]
+fn a_field_that_was_written_since_its_save_comes_from_its_old_owner() {
+    let mut totals = [0; 2];
+    for seed in 0..16 {
+        let mut world = saved_ring(seed, [1, 15, 40, 90][seed as usize % 4]);
+        for _ in 0..4 {
+            world.run_for(10 * seed * MS);
+            move_all(&mut world);
+            wait_for_transfer_frames(&mut world, 1);
+        }
+        let counts = conclude(world);
+        assert_eq!((counts["a partition moves"], rollbacks(&counts)), (4 * TABLES, 0));
+        let read = counts.get(READ).copied().unwrap_or(0);
+        totals = [totals[0] + read, totals[1] + 4 * TABLES - read];
+    }
+    assert!(totals.iter().all(|&it| it >= 8 * TABLES), "{totals:?}");
+}
+
+#[test]
+fn a_move_outlives_rotten_copies_and_needs_none() {
+    for rotten in 1..=3 {
+        let mut world = saved_ring(rotten, u64::MAX);
+        move_all(&mut world);
+        wait(&mut world, |it| matches!(it, Moment::PatchSent(_)).then_some(()));
+        for (pack, hosts) in world.holders(JOB) {
+            let name = stencil_checkpoint::pack::file_name(pack);
+            let count = if rotten == 3 { hosts.len() } else { rotten as usize };
+            hosts.iter().take(count).for_each(|&host| world.corrupt(host, &name));
+        }
+        let counts = conclude(world);
+        assert_eq!(rollbacks(&counts), 0);
+        assert!(counts["a holder fails a read"] > 0);
+        assert_eq!(counts.contains_key(NOT_READ), rotten == 3);
+    }
+}
+
+#[test]
+fn a_move_that_reads_stores_outlives_any_loss_at_any_stage() {
+    for seed in 0..30 {
+        let mut world = saved_ring(seed, u64::MAX);
+        move_all(&mut world);
+        let receiver = wait_for_unchanged(&mut world);
+        wait_for_transfer_frames(&mut world, 1 + 7 * (seed / 5));
+        let workers = world.pids(Role::Worker);
+        let (busy, idle): (Vec<Pid>, Vec<Pid>) =
+            workers.iter().partition(|&&it| world.assignment_of(it).is_some());
+        let other = busy.into_iter().find(|&it| it != receiver).unwrap();
+        match seed % 5 {
+            0 => world.kill(receiver),
+            1 => world.kill(other),
+            2 => world.power_off(world.host_of(other)),
+            3 => idle.iter().for_each(|&it| world.power_off(world.host_of(it))),
+            _ => world.kill(world.leader().unwrap()),
+        }
+        world.run_for(30 * SECOND);
+        assert_eq!(rollbacks(&conclude(world)), u64::from(seed % 5 < 3), "seed {seed}");
     }
 }

@@ -89,6 +89,7 @@ impl Leader {
             self.allocator.mark_dirty();
         }
         if attempt.is_some() {
+            led.sources.advise(job, &self.registry, &self.inventory, now.ms, out);
             led.ranks.follow_state(
                 job,
                 &self.registry,
@@ -111,6 +112,7 @@ impl Leader {
         if led.ranks.attempt().is_some() {
             led.cap.count_progress(job, led.ranks.watermark().is_some(), now);
             led.committer.count_logged(now, out);
+            led.sources.time(job, led.ranks.finished(), now.ms);
             led.committer.note_unsaved(led.cap.unsaved_to_log());
             let applies = led.checkpoints.does_cap_apply(state, job);
             // An acknowledgement in flight may bring back a cap that was let go. A commit that was

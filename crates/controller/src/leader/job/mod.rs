@@ -11,9 +11,11 @@ mod notices;
 mod pace;
 mod ranks;
 mod reading;
+mod sources;
 
 pub(super) use commit::Committer;
 pub(super) use driver::Driver;
 pub(super) use hosting::Hosting;
 pub(super) use notices::{Notices, Topic};
 pub(super) use ranks::Ranks;
+pub(super) use sources::Sources;

@@ -236,9 +236,8 @@ impl<'a> Walker<'a> {
             Work::Checkpoint(_) if partition.has_unsaved_resident() => return Err(SAVE_RESIDENT),
             Work::Checkpoint(shard) => {
                 partition.add_spares(context.spares.take(id));
-                for (field, pieces) in &mut lock(shard).1 {
-                    pieces.push((id, partition.snapshot(*field, schema)));
-                }
+                let (write, data) = &mut *lock(shard);
+                partition.save(write.checkpoint, data, schema);
             }
             Work::Patch(amendments) => {
                 partition.begin_patch(stamp.tick.position);

@@ -107,6 +107,7 @@ impl Run {
     pub fn is_busy(&self) -> bool {
         let is_running = |_, slot: &Slot| matches!(slot.state, State::Running(_)).then_some(());
         self.restored.is_none()
+            || self.transfers.is_reading()
             || self.has_yielded
             || self.headroom.is_sending()
             || self.board.while_still(|has_work| has_work || !self.each_slot(is_running).is_empty())
@@ -174,6 +175,9 @@ impl Run {
             State::Ready(_) | State::Woken | State::Departing => (here?.cursor, Cause::Core),
             State::Parked => (here?.cursor, Cause::Value),
             State::Idle => return None,
+            State::Away if self.transfers.is_reading() => {
+                (self.next_arrival(id)?.0, Cause::Restore)
+            }
             State::Away => self.next_arrival(id).map(|(at, from)| (at, Cause::Move(from)))?,
             State::Receiving(stamp, _) => {
                 let cursor = here?.cursor;

@@ -28,9 +28,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use stencil_model::{Buffer, FieldId, Halo, KernelLoader, PartitionId};
+use stencil_model::{Halo, KernelLoader, PartitionId};
 use stencil_protocol::peer::{Content, Header};
-use stencil_protocol::worker::{FromWorker, Grant, Join, WorkerFault};
+use stencil_protocol::worker::{FromWorker, Grant, Join, SavedField, WorkerFault};
 use stencil_protocol::{Assignment, Position, RankId};
 
 use self::fetch::Fetches;
@@ -88,7 +88,7 @@ pub struct Run {
     fetches: Fetches,
     transfers: Transfers,
     /// The checkpoint's fields that no partition has taken yet. It is `None` until they have been read.
-    restored: Option<BTreeMap<PartitionId, Vec<(FieldId, Buffer)>>>,
+    restored: Option<BTreeMap<PartitionId, Vec<SavedField>>>,
     /// The addresses to which a link has broken.
     broken: BTreeSet<SocketAddr>,
     /// Whether an [`Action::Yield`] has yet to be answered.
@@ -271,12 +271,12 @@ impl Run {
 
     pub fn on_restored(&mut self, read: Restored) {
         match read {
+            // A run that has its share reads only for moves, whose old owners still have everything.
+            read if self.restored.is_some() => self.on_loaded(read.unwrap_or_default()),
             Err(pack) => self.outbox.halt(WorkerFault::Unreadable(pack)),
             Ok(pieces) => {
                 let restored = self.restored.get_or_insert_default();
-                for (partition, field, buffer) in pieces {
-                    restored.entry(partition).or_default().push((field, buffer));
-                }
+                pieces.into_iter().for_each(|it| restored.entry(it.0).or_default().push(it));
                 self.advance();
             }
         }

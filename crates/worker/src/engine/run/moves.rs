@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use stencil_model::{PartitionId, Topology};
 use stencil_placement::{Arrival, SharePatch};
-use stencil_protocol::RankId;
 use stencil_protocol::peer::{Content, Transfer};
-use stencil_protocol::worker::Patch;
+use stencil_protocol::worker::{PackRead, Patch, SavedField};
+use stencil_protocol::{Position, RankId};
 
 use super::Run;
 use super::outbox::Outbox;
@@ -50,6 +50,10 @@ impl Post for Frames<'_> {
 
     fn trim(&mut self, to: RankId) {
         self.1.push(Action::Trim(self.0.addresses[&to]));
+    }
+
+    fn read(&mut self, reads: Vec<PackRead>) {
+        self.1.push(Action::Restore(self.0.assignment, reads));
     }
 }
 
@@ -119,6 +123,16 @@ impl Run {
         }
     }
 
+    /// Learns where stores hold the partitions that the patch at `position` brings.
+    pub fn on_sources(&mut self, position: Position, reads: Vec<PackRead>) {
+        self.transfers.sources.insert(position, reads);
+    }
+
+    /// Takes the fields that were read for a patch.
+    pub(super) fn on_loaded(&mut self, pieces: Vec<SavedField>) {
+        self.transfers.on_read(pieces, &mut Frames(&self.context, &mut self.outbox));
+    }
+
     /// Takes a partition off the tape, at a patch that moves it `to` a rank or else removes it.
     pub(super) fn depart(&mut self, id: PartitionId, to: Option<RankId>) {
         let shared = self.board.slots.get(id);
@@ -168,8 +182,9 @@ impl Run {
             partition.route(next.arrival.routes, here);
         } else {
             let restored = self.restored.as_mut().and_then(|restored| restored.remove(&id));
-            for (field, contents) in restored.into_iter().flatten() {
+            for (_, field, checkpoint, contents) in restored.into_iter().flatten() {
                 partition.set_field(field, contents);
+                partition.note_saved(field, checkpoint);
             }
             partition.relink(next.arrival.routes, here);
         }

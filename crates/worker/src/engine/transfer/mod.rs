@@ -16,20 +16,29 @@
 //! move, then every worker with bytes still to receive would have used its budget, and by the rule
 //! would have more left to send than to receive. But over all workers those two sums are equal.
 //!
+//! **Fields that a checkpoint holds need not be sent.** Before it offers a partition, the sender may
+//! name those that are *unchanged* since they were saved. The receiver reads what it can from stores,
+//! and the sender keeps everything until it hears which fields are *loaded*. A reading always ends, so
+//! every offer is still made. Such fields need no credit. A job with checkpoints may hold each field
+//! twice, and one that is leaving or arriving unchanged is held once, so both fit in that room.
+//!
 //! This module knows nothing of the tape, of tasks or of threads.
 
 mod pages;
 mod receiver;
+mod saved;
 mod sender;
 mod stream;
 
 use std::collections::BTreeMap;
 
-use stencil_model::PartitionId;
+use stencil_model::{FieldId, PartitionId};
 use stencil_protocol::peer::Transfer;
+use stencil_protocol::worker::{PackRead, SavedField};
 use stencil_protocol::{Position, RankId};
 
 use self::receiver::Receiver;
+use self::saved::SavedFields;
 use self::sender::Sender;
 pub use self::stream::Writer as ArrivedPartition;
 use super::partition::Partition;
@@ -72,29 +81,49 @@ pub trait Post {
 
     /// A partition has reached this rank, so the link to it need not keep the memory that it used.
     fn trim(&mut self, to: RankId);
+
+    /// Has these packs read, and the outcome given to [`Transfers::on_read`].
+    fn read(&mut self, reads: Vec<PackRead>);
 }
 
 /// This worker's part in one patch.
+#[derive(Default)]
 struct Patch {
     stamp: Stamp,
     receiver: Receiver,
+    saved: SavedFields,
+    /// The departing partitions whose receivers have yet to say what they have loaded.
+    kept: BTreeMap<PartitionId, (Partition, RankId)>,
     /// How many departing partitions have yet to stop. It is `None` until the patch is known.
     unstopped: Option<usize>,
-    /// The bytes of those that have stopped, and how many of them have receipts.
+    /// The bytes of those that are offered, and how many of them have receipts.
     departing: u64,
     departed: u64,
 }
 
 impl Patch {
-    /// The most credit that the rule allows. The net gain is unknown until all departures have
-    /// stopped, and offers that are still to come can only raise it.
+    /// The most credit that the rule allows. The net gain is unknown until all departures are
+    /// offered, and offers that are still to come can only raise it.
     fn credit_limit(&self, budget: Budget) -> Option<u64> {
         let gain = self.receiver.offered().saturating_sub(self.departing);
-        (self.unstopped == Some(0)).then(|| gain.saturating_add(self.departed + budget.0))
+        self.has_offered_all().then(|| gain.saturating_add(self.departed + budget.0))
     }
 
     fn is_finished(&self) -> bool {
-        self.unstopped == Some(0) && self.departed == self.departing && !self.receiver.awaits_any()
+        self.has_offered_all() && self.departed == self.departing && !self.receiver.awaits_any()
+    }
+
+    fn has_offered_all(&self) -> bool {
+        self.unstopped == Some(0) && self.kept.is_empty()
+    }
+
+    /// Tells the senders that wait which of their fields are among `pieces`.
+    fn end_reading(&mut self, pieces: Vec<SavedField>, post: &mut impl Post) {
+        for (id, fields) in self.saved.end(pieces) {
+            if let Some(from) = self.receiver.source(id) {
+                post.send(from, self.stamp, id, Transfer::Loaded(fields), |_| {});
+            }
+        }
     }
 }
 
@@ -110,12 +139,15 @@ pub struct Transfers {
     /// Every patch before this position is finished.
     finished: Position,
     sender: Sender,
+    /// Where the leader expects the saved fields of each patch's arrivals to be.
+    pub sources: BTreeMap<Position, Vec<PackRead>>,
 }
 
 impl Transfers {
     pub fn new(budget: Budget) -> Self {
         assert!(budget.0 > 0, "with no budget, two full workers could not swap partitions");
-        Self { budget, patches: BTreeMap::new(), finished: Position(0), sender: Sender::default() }
+        let (patches, finished, sender, sources) = Default::default();
+        Self { budget, patches, finished, sender, sources }
     }
 
     /// Learns of a patch that sends away so many partitions, and brings these from these ranks.
@@ -134,11 +166,35 @@ impl Transfers {
 
     /// Takes a partition that has stopped at the patch with this stamp.
     pub fn depart(&mut self, partition: Partition, to: RankId, stamp: Stamp, post: &mut impl Post) {
-        let bytes = self.sender.offer(partition, to, stamp, post);
+        let (id, (unchanged, bytes)) = (partition.id, partition.unchanged());
         let patch = self.patch(stamp);
-        patch.departing += bytes;
         *patch.unstopped.as_mut().expect("a patch begins before a partition reaches it") -= 1;
+        patch.kept.insert(id, (partition, to));
+        match bytes < self.budget.piece() {
+            true => self.offer(stamp, id, &[], post),
+            false => post.send(to, stamp, id, Transfer::Unchanged(unchanged), |_| {}),
+        }
         self.advance(post);
+    }
+
+    /// Offers a partition without its `loaded` fields, unless that has been done.
+    fn offer(&mut self, stamp: Stamp, id: PartitionId, loaded: &[FieldId], post: &mut impl Post) {
+        if let Some((mut partition, to)) = self.patch(stamp).kept.remove(&id) {
+            loaded
+                .iter()
+                .for_each(|it| drop(partition.fields.get_mut(it.index()).map(Option::take)));
+            self.patch(stamp).departing += self.sender.offer(partition, to, stamp, post);
+        }
+    }
+
+    /// Takes what [`Post::read`] has found, which is nothing if it failed.
+    pub fn on_read(&mut self, pieces: Vec<SavedField>, post: &mut impl Post) {
+        self.patches.values_mut().next().expect("its patch waits").end_reading(pieces, post);
+    }
+
+    /// Whether arrivals wait for [`Self::on_read`].
+    pub fn is_reading(&self) -> bool {
+        self.patches.values().next().is_some_and(|earliest| earliest.saved.is_reading())
     }
 
     /// Takes a message about partition `id`, and returns the partition if that completes it. Repeats
@@ -158,10 +214,14 @@ impl Transfers {
             return Err("was moved in another epoch");
         }
         match message {
+            Transfer::Unchanged(fields) => self.patch(stamp).saved.on_unchanged(id, fields),
+            Transfer::Loaded(fields) => self.offer(stamp, id, &fields, post),
             Transfer::Offer(size) => self.patch(stamp).receiver.on_offer(id, size),
             Transfer::Credit { until } => self.sender.on_credit(key, until),
             Transfer::Piece { offset } => {
-                arrived = self.patch(stamp).receiver.on_piece(id, stamp, offset, payload, post)?
+                let patch = self.patch(stamp);
+                arrived = patch.receiver.on_piece(id, stamp, offset, payload, post)?;
+                arrived.iter_mut().for_each(|it| it.loaded = patch.saved.take(id));
             }
             Transfer::Receipt { until } => {
                 self.patch(stamp).departed += self.sender.on_receipt(key, until, post)
@@ -177,24 +237,32 @@ impl Transfers {
     }
 
     fn patch(&mut self, stamp: Stamp) -> &mut Patch {
-        self.patches.entry(stamp.tick.position).or_insert_with(|| Patch {
-            stamp,
-            receiver: Receiver::default(),
-            unstopped: None,
-            departing: 0,
-            departed: 0,
-        })
+        self.patches
+            .entry(stamp.tick.position)
+            .or_insert_with(|| Patch { stamp, ..Patch::default() })
     }
 
     fn advance(&mut self, post: &mut impl Post) {
         while let Some(mut earliest) = self.patches.first_entry() {
-            let patch = earliest.get_mut();
+            let (position, patch) = (*earliest.key(), earliest.get_mut());
+            // Departures that have stopped no longer keep a second copy of any field.
+            if patch.unstopped == Some(0) && patch.saved.is_due(patch.receiver.unoffered()) {
+                match patch.saved.begin(self.sources.remove(&position).unwrap_or_default()) {
+                    reads if reads.is_empty() => patch.end_reading(Vec::new(), post),
+                    reads => post.read(reads),
+                }
+            }
             if let Some(limit) = patch.credit_limit(self.budget) {
                 patch.receiver.give_credit(limit, self.budget, patch.stamp, post);
             }
             if !patch.is_finished() {
                 break;
             }
+            let (from_stores, from_old_owners) = (patch.saved.bytes, patch.receiver.offered());
+            if from_stores + from_old_owners > 0 {
+                tracing::info!(%position, from_stores, from_old_owners, "partitions have arrived");
+            }
+            self.sources.remove(&position);
             self.finished = earliest.remove_entry().0.next();
         }
         self.sender.send(self.budget, post);

@@ -24,6 +24,8 @@ struct Incoming {
 pub struct Receiver {
     /// Who sends each partition that has not arrived yet. It is empty until the patch is known.
     sources: BTreeMap<PartitionId, RankId>,
+    /// How many the patch brings.
+    expected: usize,
     incoming: BTreeMap<PartitionId, Incoming>,
     /// Those that may want more credit. One that has begun goes first.
     wanting: VecDeque<PartitionId>,
@@ -35,6 +37,15 @@ pub struct Receiver {
 impl Receiver {
     pub fn expect(&mut self, sources: impl Iterator<Item = (PartitionId, RankId)>) {
         self.sources.extend(sources);
+        self.expected = self.sources.len();
+    }
+
+    pub fn source(&self, id: PartitionId) -> Option<RankId> {
+        self.sources.get(&id).copied()
+    }
+
+    pub fn unoffered(&self) -> usize {
+        self.expected.saturating_sub(self.incoming.len())
     }
 
     pub fn awaits_any(&self) -> bool {

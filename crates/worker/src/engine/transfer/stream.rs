@@ -91,12 +91,15 @@ pub struct Writer {
     current: Option<Buffer>,
     lengths: VecDeque<usize>,
     filled: Vec<Buffer>,
+    /// The fields that were read from stores, and left out of the stream.
+    pub loaded: Vec<(FieldId, Buffer)>,
 }
 
 impl Writer {
     pub fn new(size: StreamSize) -> Self {
         let lengths = [size.description.min(size.total) as usize].into();
-        Self { size, description: None, current: None, lengths, filled: Vec::new() }
+        let (description, current, filled, loaded) = Default::default();
+        Self { size, description, current, lengths, filled, loaded }
     }
 
     /// Adds the next bytes. Returns `None` if they do not belong to a partition of this size.
@@ -134,6 +137,7 @@ impl Writer {
         for (field, _) in (0..).map(FieldId).zip(field_lengths).filter(|it| it.1.is_some()) {
             partition.set_field(field, filled.next()?);
         }
+        self.loaded.into_iter().for_each(|(field, contents)| partition.set_field(field, contents));
         for data in halos(&mut carried_state) {
             *data = filled.next()?;
         }

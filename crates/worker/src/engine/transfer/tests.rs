@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use stencil_model::{Buffer, FieldId};
-use stencil_protocol::Tick;
+use stencil_protocol::{CheckpointId, JobId, PackId, ShardId, Tick};
 
 use super::*;
 
@@ -14,9 +14,9 @@ const WORKERS: usize = 4;
 #[derive(Clone)]
 struct Frame(Stamp, PartitionId, Transfer, Vec<u8>);
 
-/// One worker's links, by receiver.
+/// One worker's links, by receiver, and what it is reading from stores.
 #[derive(Default)]
-struct Links([VecDeque<Frame>; WORKERS]);
+struct Links([VecDeque<Frame>; WORKERS], Option<Vec<PackRead>>);
 
 impl Post for Links {
     fn send(
@@ -33,6 +33,10 @@ impl Post for Links {
     }
 
     fn trim(&mut self, _: RankId) {}
+
+    fn read(&mut self, reads: Vec<PackRead>) {
+        assert!(self.1.replace(reads).is_none(), "two readings at once");
+    }
 }
 
 fn stamp(patch: usize) -> Stamp {
@@ -45,16 +49,55 @@ fn partition(id: usize, bytes: usize) -> Partition {
     partition
 }
 
+const SAVED: CheckpointId = CheckpointId(7);
+
+/// Stores also have a stale copy of each partition, and may bundle it with what is asked for.
+fn in_stores(id: PartitionId, bytes: usize) -> [SavedField; 2] {
+    let sound = Buffer::from(&vec![id.0 as u8; bytes][..]);
+    [(id, FieldId(0), SAVED, sound), (id, FieldId(0), CheckpointId(6), Buffer::zeroed(1))]
+}
+
+/// The first third of the partitions were never saved, and the second have been written since.
+fn as_saved(mut partition: Partition) -> Partition {
+    let kind = partition.id.0 % 3;
+    (kind > 0).then(|| partition.note_saved(FieldId(0), SAVED));
+    (kind == 1).then(|| partition.spoil(FieldId(0), Tick::default()));
+    partition
+}
+
+fn sources(count: usize) -> Vec<PackRead> {
+    let pack = PackId { job: JobId(0), checkpoint: SAVED, shard: ShardId(0), field: FieldId(0) };
+    let partitions = (0..count as u32).map(PartitionId).collect();
+    vec![PackRead { pack, partitions, holders: Vec::new(), is_first_own: false }]
+}
+
+/// Returns how many partitions were read.
+fn end_read(worker: &mut (Transfers, Links), all: &[(usize, [usize; 4])], fails: bool) -> usize {
+    let (transfers, links) = worker;
+    let asked = links.1.take().unwrap().into_iter().flat_map(|it| it.partitions);
+    let read = Vec::from_iter(asked.inspect(|id| assert_eq!(id.0 % 3, 2)).filter(|_| !fails));
+    let pieces = read.iter().flat_map(|&id| in_stores(id, all[id.index()].0));
+    transfers.on_read(pieces.collect(), links);
+    read.len()
+}
+
 enum Event {
+    Read(usize),
     Begin(usize),
     Stop(usize),
     Deliver(usize, usize),
 }
 
 /// Each partition has a size, and an owner before and after each of the patches. `choices` decide
-/// the order of events.
-fn exchange(budget: u64, partitions: &[(usize, [usize; 4])], choices: &[(Index, bool)]) {
-    let patches = 3;
+/// the order of events, and which readings fail. Returns how many fields were read from stores.
+#[allow(clippy::too_many_lines, reason = "it is one loop over every kind of event")]
+fn exchange(
+    budget: u64,
+    partitions: &[(usize, [usize; 4])],
+    is_saved: bool,
+    choices: &[(Index, bool)],
+) -> usize {
+    let (patches, mut loaded) = (3, 0);
     let size = |id: usize| stream::Reader::new(partition(id, partitions[id].0)).1.total;
     let owner = |id: usize, patch: usize| partitions[id].1[patch];
     let ids = || 0..partitions.len();
@@ -68,6 +111,9 @@ fn exchange(budget: u64, partitions: &[(usize, [usize; 4])], choices: &[(Index, 
     let mut begun = [0; WORKERS];
     // The next patch of each partition, and the partition unless it is on its way.
     let mut at = Vec::from_iter(ids().map(|id| (0, Some(partition(id, partitions[id].0)))));
+    if is_saved {
+        at.iter_mut().for_each(|(_, it)| *it = it.take().map(as_saved));
+    }
     let mut delivered: Vec<(usize, Frame)> = Vec::new();
 
     for (choice, repeats) in choices.iter().cycle() {
@@ -77,12 +123,15 @@ fn exchange(budget: u64, partitions: &[(usize, [usize; 4])], choices: &[(Index, 
         let mut events = Vec::from_iter(links.map(|(from, to)| Event::Deliver(from, to)));
         events.extend((0..WORKERS).filter(|&worker| begun[worker] < patches).map(Event::Begin));
         events.extend(ids().filter(can_stop).map(Event::Stop));
+        events.extend((0..WORKERS).filter(|&it| workers[it].1.1.is_some()).map(Event::Read));
         if events.is_empty() {
             break;
         }
         match *choice.get(&events) {
+            Event::Read(worker) => loaded += end_read(&mut workers[worker], partitions, *repeats),
             Event::Begin(worker) => {
                 let (patch, (transfers, links)) = (begun[worker], &mut workers[worker]);
+                transfers.sources.insert(Position(patch as u64), sources(partitions.len()));
                 let moved = || ids().filter(|&id| owner(id, patch) != owner(id, patch + 1));
                 let departures = moved().filter(|&id| owner(id, patch) == worker).count();
                 let arrivals = moved().filter(|&id| owner(id, patch + 1) == worker);
@@ -102,11 +151,15 @@ fn exchange(budget: u64, partitions: &[(usize, [usize; 4])], choices: &[(Index, 
             Event::Deliver(from, to) => {
                 let frame = workers[from].1.0[to].pop_front().unwrap();
                 let Frame(stamp, id, message, bytes) = &frame;
-                held[from] -= bytes.len() as u64;
-                held[to] += bytes.len() as u64;
-                assert!(held[to] <= limits[to] + budget);
+                // With readings, the streams' sizes are not known ahead. The simulator judges those.
+                if !is_saved {
+                    held[from] -= bytes.len() as u64;
+                    held[to] += bytes.len() as u64;
+                    assert!(held[to] <= limits[to] + budget);
+                }
                 let (transfers, links) = &mut workers[to];
-                let arrived = transfers.on_message(*stamp, *id, *message, bytes, links).unwrap();
+                let arrived =
+                    transfers.on_message(*stamp, *id, message.clone(), bytes, links).unwrap();
                 if let Some(arrived) = arrived {
                     let empty = Partition::new(*id, Default::default());
                     arrived.finish(at[id.index()].1.insert(empty)).unwrap();
@@ -117,7 +170,9 @@ fn exchange(budget: u64, partitions: &[(usize, [usize; 4])], choices: &[(Index, 
         if *repeats && !delivered.is_empty() {
             let (to, Frame(stamp, id, message, bytes)) = choice.get(&delivered);
             let (transfers, links) = &mut workers[*to];
-            assert!(transfers.on_message(*stamp, *id, *message, bytes, links).unwrap().is_none());
+            assert!(
+                transfers.on_message(*stamp, *id, message.clone(), bytes, links).unwrap().is_none()
+            );
         }
         for (_, links) in &workers {
             let in_flight: usize = links.0.iter().flatten().map(|frame| frame.3.len()).sum();
@@ -128,6 +183,7 @@ fn exchange(budget: u64, partitions: &[(usize, [usize; 4])], choices: &[(Index, 
     for (id, (_, moved)) in at.into_iter().enumerate() {
         assert_eq!(moved.unwrap().fields, partition(id, partitions[id].0).fields);
     }
+    loaded
 }
 
 proptest! {
@@ -137,7 +193,8 @@ proptest! {
         partitions in prop::collection::vec((0..300usize, prop::array::uniform4(0..WORKERS)), 1..12),
         choices in prop::collection::vec(any::<(Index, bool)>(), 1..200),
     ) {
-        exchange(budget, &partitions, &choices);
+        exchange(budget, &partitions, false, &choices);
+        exchange(budget, &partitions, true, &choices);
     }
 
     /// A cycle, a swap and another cycle, of partitions that are far larger than the budget.
@@ -147,6 +204,17 @@ proptest! {
         choices in prop::collection::vec(any::<(Index, bool)>(), 1..200),
     ) {
         let owners = |first| [first, (first + 1) % 4, ((first + 1) % 4) ^ 1, first];
-        exchange(budget, &Vec::from_iter((0..4).map(|first| (500, owners(first)))), &choices);
+        exchange(budget, &Vec::from_iter((0..4).map(|first| (500, owners(first)))), false, &choices);
+    }
+
+    #[test]
+    fn a_saved_field_is_read_from_stores_in_each_of_its_moves(
+        choices in prop::collection::vec((any::<Index>(), Just(false)), 1..200),
+    ) {
+        let owners = |first| [first, (first + 1) % 4, ((first + 1) % 4) ^ 1, first];
+        let partitions = Vec::from_iter((0..12).map(|id| (500, owners(id % 4))));
+        let moves = |(_, it): &(_, [usize; 4])| it.windows(2).filter(|it| it[0] != it[1]).count();
+        let saved: usize = partitions.iter().skip(2).step_by(3).map(moves).sum();
+        prop_assert_eq!(exchange(40, &partitions, true, &choices), saved);
     }
 }
