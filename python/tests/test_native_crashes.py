@@ -2,6 +2,7 @@
 
 import locale
 import os
+import resource
 import shutil
 
 import pytest
@@ -118,6 +119,35 @@ def test_a_failed_assertion_names_the_inlined_function_and_its_caller(crash):
 
 def test_a_stack_overflow_has_a_backtrace(crash):
     assert "segmentation fault\n  in `deeper` at more.c:" in crash("overflows, write(u)")
+
+
+DEEP = """#include <stencil.h>
+int deep(stencil_task *task) {
+  volatile char work[80 << 20];
+  work[0] = 1;
+  return stencil_write(task, 0, STENCIL_F64, 1).data && work[0] ? STENCIL_OK : 0;
+}
+"""
+
+
+@pytest.mark.parametrize("limit_mib", [8, 128, None])
+def test_a_kernel_on_a_cluster_has_the_stack_that_the_limit_gives(tmp_path, limit_mib):
+    (tmp_path / "deep.c").write_text(DEEP)
+    (tmp_path / "deep.py").write_text(f"""import stencil
+with stencil.Job() as job:
+    u = job.grid((1,), (1,)).field("u")
+    job.launch(stencil.build({str(tmp_path / "deep.c")!r}).deep, stencil.write(u))
+""")
+    before = resource.getrlimit(resource.RLIMIT_STACK)
+    if before[1] != resource.RLIM_INFINITY:
+        pytest.skip("the stack has a hard limit")
+    resource.setrlimit(resource.RLIMIT_STACK, (limit_mib << 20 if limit_mib else -1, before[1]))
+    try:
+        code = int(limit_mib == 8)
+        errors = run("run", tmp_path / "deep.py", "--machines=1", "--cores=1", code=code)[1]
+    finally:
+        resource.setrlimit(resource.RLIMIT_STACK, before)
+    assert ("stack overflow. Raise `ulimit -s`" in errors) == (limit_mib == 8)
 
 
 def test_tasks_that_crash_at_once_give_one_report(crash):

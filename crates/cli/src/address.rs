@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 
 use crate::{Error, Result};
 
-pub(crate) fn resolve(host: &str) -> Result<IpAddr> {
+fn resolve(host: &str) -> Result<IpAddr> {
     let address = (host, 0).to_socket_addrs().ok().and_then(preferred);
     let unknown = || Error::bad_input(format!("cannot resolve `{host}`; give an IP address"));
     address.map(|address| address.ip()).ok_or_else(unknown)
@@ -37,12 +37,35 @@ pub(crate) fn towards(controllers: &[String]) -> Result<IpAddr> {
             controllers.join(", ")
         )));
     };
-    // Many systems resolve their own name to loopback, which no other machine could dial.
-    if address.is_loopback() && !controllers.iter().all(|controller| is_loopback(controller)) {
-        let anywhere = SocketAddr::from(([192, 0, 2, 1], 9));
-        return Ok(route(anywhere).unwrap_or(address));
+    match controllers.iter().find(|controller| !is_loopback(controller)) {
+        Some(name) => for_others(address, name),
+        None => Ok(address),
     }
-    Ok(address)
+}
+
+/// The address that `--advertise` names.
+pub(crate) fn advertised(host: &str) -> Result<IpAddr> {
+    let is_plain = host == "localhost" || host.parse::<IpAddr>().is_ok();
+    resolve(host).and_then(|address| if is_plain { Ok(address) } else { for_others(address, host) })
+}
+
+/// Many systems resolve their own name to loopback, which no other machine could dial. This gives
+/// the address of the default route instead.
+fn for_others(address: IpAddr, name: &str) -> Result<IpAddr> {
+    if !address.is_loopback() || !has_network() {
+        return Ok(address);
+    }
+    route(SocketAddr::from(([192, 0, 2, 1], 9))).ok_or_else(|| {
+        Error::bad_input(format!(
+            "`{name}` is loopback on this host, which no other machine could dial; give --advertise \
+             the IP address at which they reach this one"
+        ))
+    })
+}
+
+/// Whether this host has a route to any other.
+fn has_network() -> bool {
+    procfs::net::route().is_ok_and(|routes| !routes.is_empty())
 }
 
 fn route(to: SocketAddr) -> Option<IpAddr> {

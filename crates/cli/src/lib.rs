@@ -30,6 +30,7 @@ mod settings;
 mod table;
 mod target;
 mod timeouts;
+mod topology;
 
 use std::ffi::OsString;
 

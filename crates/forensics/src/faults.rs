@@ -20,6 +20,20 @@ const HANDLER_STACK_BYTES: usize = 1 << 20;
 /// A report that takes longer than this has probably deadlocked on what the crash left behind.
 const REPORT_SECONDS_MAX: u32 = 10;
 
+/// The size of the stack on which a worker runs kernels. It follows `ulimit -s`, as a program's own does,
+/// and is generous in any case, since Fortran puts whole arrays there. Only what is touched takes memory.
+pub fn stack_bytes() -> usize {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Stack).current;
+    limit.map_or(1 << 30, |bytes| bytes.max(64 << 20) as usize)
+}
+
+/// Whether a fault of the calling thread, which has such a stack, lies at that stack's end.
+pub fn is_stack_overflow(info: &siginfo_t) -> bool {
+    // SAFETY: every fault has an address. The C library keeps a thread's record at the top of its stack.
+    let depth = unsafe { (libc::pthread_self() as usize).wrapping_sub(info.si_addr().addr()) };
+    info.si_signo == libc::SIGSEGV && depth.abs_diff(stack_bytes()) < 1 << 20
+}
+
 /// What messages call `signal`, if it is one of the [`FAULTS`].
 pub fn name(signal: c_int) -> Option<&'static str> {
     FAULTS.iter().find(|(fault, _)| *fault == signal).map(|(_, name)| *name)

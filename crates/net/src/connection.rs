@@ -104,6 +104,11 @@ impl Connection {
         });
     }
 
+    /// Lets the peer take nothing for this long, in place of the usual 30 s, before the connection fails.
+    pub fn wait_for_peer(&self, patience: Duration) -> Result<(), Error> {
+        Ok(self.stream().with_socket(|it| crate::socket::tune(it.writer().as_ref(), patience))?)
+    }
+
     /// Whether the connection has failed, although some of what came may still be unread. It says so once.
     pub fn is_reset(&self) -> bool {
         self.stream().with_socket(|it| {

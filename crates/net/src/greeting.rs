@@ -10,6 +10,10 @@ pub const PROTOCOL_VERSION: u32 = stencil_formats::WIRE.wrapping_add(FRAMING);
 /// Raise this when what no type describes changes, such as how the mesh uses its connections.
 const FRAMING: u32 = 4;
 
+/// A dialer that follows its greeting to a mesh with a frame of this size is only
+/// [testing the link](crate::test_link), and gets the frame back. With its header it fills a TLS record.
+pub(crate) const LINK_TEST_BYTES: usize = (16 << 10) - 4;
+
 const MAGIC: [u8; 7] = *b"stencil";
 const ACCEPTED: u8 = 0;
 const REFUSED: u8 = 1;

@@ -19,6 +19,15 @@ pub async fn connect(addr: &str, access: &Access, service: Service) -> Result<Co
     connect_within(addr, access, service, CONNECT_TIMEOUT).await
 }
 
+/// Dials a mesh, and says whether large packets pass both ways too. A handshake's are small, and pass
+/// a port whose MTU is too low.
+pub async fn test_link(addr: &str, access: &Access) -> Result<bool, Error> {
+    let mut connection = connect(addr, access, Service::Peer).await?;
+    connection.send_bytes(&[0; greeting::LINK_TEST_BYTES]).await?;
+    let echo = tokio::time::timeout(CONNECT_TIMEOUT / 4, connection.recv_bytes()).await;
+    Ok(matches!(echo, Ok(Ok(_))))
+}
+
 /// Like [`connect`], with a timeout of the caller's choice.
 pub async fn connect_within(
     addr: &str,

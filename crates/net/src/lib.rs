@@ -46,7 +46,7 @@ pub use error::Error;
 pub use frame::{DEFAULT_FRAME_LIMIT, Frame};
 pub use greeting::PROTOCOL_VERSION;
 pub use halves::{Receiver, Sender};
-pub use handshake::{CONNECT_TIMEOUT, connect, connect_within};
+pub use handshake::{CONNECT_TIMEOUT, connect, connect_within, test_link};
 pub use listener::Listener;
 pub use log_key::LogKey;
 pub use mesh::{Event, Link, LinkTimeouts, MESH_FRAME_LIMIT, Mesh};

@@ -34,6 +34,10 @@ extern "C" fn on_fault(signal: c_int, info: &siginfo_t, _: *mut c_void) {
             .for_each(Scoreboard::blame_all);
         return tripwire::send_anyway(wanted);
     }
+    if faults::is_stack_overflow(info) {
+        let cause = "That is a stack overflow. Raise `ulimit -s` where the nodes are started, or allocate large arrays.";
+        backtrace::KNOWN_CAUSE.set(Some(cause));
+    }
     on_dying();
     // SAFETY: both calls are async-signal-safe. With the handler reset, this ends the process.
     unsafe {

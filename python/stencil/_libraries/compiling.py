@@ -139,7 +139,8 @@ def _compile(path: Path, link: Path, flags: Sequence[str], readings: Readings) -
     readings.note(path)
     language, source, folder = _language(path), f"{link.name}/{path.name}", link.parent
     # Fortran would otherwise keep large local arrays in static memory, where writes cause audits.
-    options = [*_FLAGS, *_LINE_NUMBERS]
+    # A frame that is too large for the stack must crash, and not land in other memory.
+    options = [*_FLAGS, *_LINE_NUMBERS, "-fstack-clash-protection"]
     options += ["-frecursive", *_scalar_maths(source, folder)] if language == "FC" else []
     options += [_RENAMES_THREAD_NUMBERS] if "-fopenmp" in flags and language != "FC" else []
     options += [f"-frandom-seed={source}", f"-ffile-prefix-map={INCLUDE_FOLDER}=."]

@@ -113,8 +113,7 @@ impl Layout {
         let memory = host::state_bytes_each(self.workers(), cluster);
         // Stand-in machines that fill the host each get CPUs of their own, as real ones have.
         let cores: u32 = self.machines.iter().map(|machine| machine.workers * machine.cores).sum();
-        let cpus = Some(host::cpus()).filter(|cpus| cpus.len() == cores as usize);
-        let mut cpus = cpus.into_iter().flatten();
+        let mut cpus = crate::topology::cpus_for(cores as usize).into_iter();
         let node = |(index, Machine { workers, cores }): (usize, Machine)| Part {
             role: "node",
             name: machine_name(index),

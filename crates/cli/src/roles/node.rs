@@ -9,7 +9,7 @@ use stencil_node::Config;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::Common;
-use crate::{Context, Error, Result, address, host};
+use crate::{Context, Error, Result, address, host, topology};
 
 const SHUTDOWN_MAX: Duration = Duration::from_secs(1);
 const FILES_MIN: u64 = 256;
@@ -28,7 +28,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "C", value_parser = clap::value_parser!(u32).range(1..=host::COUNT_MAX))]
     cores: Option<u32>,
     /// Leave tasks to the system's scheduler. Otherwise, if the workers have exactly as many cores
-    /// as the machine, each core keeps to one CPU, at a priority below the network's
+    /// as the machine has CPUs or physical cores, each core keeps to one CPU, at a priority below the network's
     #[arg(long)]
     no_pin: bool,
     /// The most state that each worker may hold, such as 16G [default: an even share of 45% of all,
@@ -51,7 +51,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     host::require_files(FILES_MIN + FILES_PER_WORKER * u64::from(workers))?;
     let cluster = args.common.cluster()?;
     let advertise = match (&args.advertise, args.listen) {
-        (Some(name), _) => address::resolve(name)?,
+        (Some(name), _) => address::advertised(name)?,
         (None, Some(listen)) if !listen.is_unspecified() => listen,
         (None, _) => address::towards(&cluster.controllers)?,
     };
@@ -60,8 +60,6 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     let listen = args.listen.unwrap_or(open);
     let data = args.common.settle("node", &cluster)?;
     let cores = args.cores.unwrap_or_else(|| (host::cores() / workers.max(1)).max(1));
-    let cpus = host::cpus();
-    let fills_machine = cpus.len() == workers as usize * cores as usize;
     let config = Config {
         machine: args.common.machine(),
         domain: args.common.domain(),
@@ -71,7 +69,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         controllers: cluster.controllers,
         workers,
         cores,
-        cpus: if args.no_pin || !fills_machine { Vec::new() } else { cpus },
+        cpus: topology::cpus_for(if args.no_pin { 0 } else { workers as usize * cores as usize }),
         memory_bytes: args.memory.unwrap_or_else(|| host::state_bytes_each(workers, &data.path)),
         listen,
         advertise,

@@ -118,6 +118,10 @@ impl Opening {
                 verdict?;
             }
         }
+        if self.heard.len() > greeting::LINK_TEST_BYTES && !self.is_dialer() {
+            self.tls.writer().write_all(&self.heard[size_of::<Greeting>()..])?;
+            return Err(Error::Closed);
+        }
         if self.heard.len() > OPENING_BYTES {
             return Err(Error::Garbage("data after an introduction".into()));
         }

@@ -5,6 +5,7 @@ mod admission;
 mod attacks;
 mod connection;
 mod decoders;
+mod link_tests;
 mod mesh;
 mod mesh_faults;
 mod mesh_pairs;

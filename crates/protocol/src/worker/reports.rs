@@ -60,6 +60,8 @@ pub enum FromWorker {
         /// Where that worker listens.
         address: SocketAddr,
     },
+    /// It has reached the worker that listens here with small packets, but not with large ones.
+    LinkDropsLargePackets(SocketAddr),
     /// A link has kept stalling for about half a minute, and is stalled now.
     LinkStalls {
         /// Where the worker at its other end listens.

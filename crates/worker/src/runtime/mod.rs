@@ -128,12 +128,11 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
 /// Starts a thread whose panic ends the process: the node then restarts the worker, where a
 /// missing thread would hang the job.
 fn spawn(name: String, body: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
-    /// Generous, since Fortran puts whole arrays there. Only what is touched takes memory.
-    const STACK_BYTES: usize = 64 << 20;
     let guarded = move || {
         if std::panic::catch_unwind(std::panic::AssertUnwindSafe(body)).is_err() {
             std::process::abort();
         }
     };
-    std::thread::Builder::new().name(name).stack_size(STACK_BYTES).spawn(guarded).map(drop)
+    let stack_bytes = stencil_forensics::faults::stack_bytes();
+    std::thread::Builder::new().name(name).stack_size(stack_bytes).spawn(guarded).map(drop)
 }

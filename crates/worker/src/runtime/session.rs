@@ -141,9 +141,10 @@ async fn let_printed_text_go_first() {
     }
 }
 
-/// Opens a connection to another worker's mesh as a link would, and drops it.
 async fn test_link(shared: Arc<Shared>, access: Access, address: std::net::SocketAddr) {
-    if stencil_net::connect(&address.to_string(), &access, Service::Peer).await.is_ok() {
-        shared.tell_leader(FromWorker::LinkWorks { address });
+    match stencil_net::test_link(&address.to_string(), &access).await {
+        Ok(true) => shared.tell_leader(FromWorker::LinkWorks { address }),
+        Ok(false) => shared.tell_leader(FromWorker::LinkDropsLargePackets(address)),
+        Err(_) => {}
     }
 }

@@ -47,6 +47,12 @@ impl Leader {
                 }
                 return self.health.on_link_works(machine, &to.name.machine, now);
             }
+            FromWorker::LinkDropsLargePackets(to) => {
+                return tracing::warn!(
+                    "only small packets get from {machine} to {}; check the MTU of every port between them",
+                    to.ip()
+                );
+            }
             FromWorker::LinkStalls { address, percent } => {
                 let to = self.registry.all_usable().find(|worker| worker.address == *address);
                 return to.iter().for_each(|to| {

@@ -1,4 +1,4 @@
-//! Ties each core's thread to one CPU, if the node has as many CPUs as cores. If those are all the
+//! Ties each core's thread to one CPU, if the node has as many CPUs as cores. If those are most of the
 //! machine's CPUs, it also makes the cores give way (`journal/one-policy.md`).
 //!
 //! With every CPU busy, whatever carries halos through the system has to displace a task. Left to
@@ -26,7 +26,8 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(40);
 pub struct Pins {
     /// The CPUs that the process was given.
     allowed: CpuSet,
-    /// Whether those are all that the machine has, which leaves none for the system's own threads.
+    /// Whether those are most of the machine's. Its network's threads are then tied to the same ones,
+    /// even if a batch system has reserved a few.
     gives_way: bool,
     pinned: Mutex<Vec<Pinned>>,
 }
@@ -42,7 +43,7 @@ impl Pins {
         let allowed = sched_getaffinity(None).unwrap_or_default();
         Arc::new(Self {
             allowed,
-            gives_way: allowed.count() >= system::cpus_online(),
+            gives_way: is_most_of(allowed.count(), system::cpus_online()),
             pinned: Mutex::default(),
         })
     }
@@ -99,8 +100,23 @@ impl Pins {
     }
 }
 
+fn is_most_of(cpus: u32, online: u32) -> bool {
+    4 * cpus >= 3 * online
+}
+
 fn only(cpu: usize) -> CpuSet {
     let mut only = CpuSet::new();
     only.set(cpu);
     only
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_node_gives_way_beside_reserved_cpus_but_not_beside_other_nodes() {
+        for (cpus, online, gives_way) in [(8, 8, true), (7, 8, true), (60, 64, true), (4, 8, false)]
+        {
+            assert_eq!(super::is_most_of(cpus, online), gives_way, "{cpus} of {online}");
+        }
+    }
 }
