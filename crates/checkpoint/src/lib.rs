@@ -31,7 +31,7 @@ pub use cuts::Cuts;
 pub use disk::{Disk, Folder, ReadBack};
 pub use inventory::{ConfirmationStatus, Inventory, Owner, ReplicaConfirmation, Reread, Safety};
 pub use manifest::Manifest;
-pub use schedule::{Demand, Load, Policy, Schedule, binding_cap_ms, span};
+pub use schedule::{Demand, Load, Policy, SaveTimings, Schedule, binding_cap_ms, span};
 pub use store::{
     Admission, Claim, Delivery, Offer, PackReader, PackWriter, Scrubber, Store, StoreError,
     mark_folder,

@@ -161,8 +161,9 @@ fn log_command(state: &State, op: &Op) {
         Op::Job(id, JobOp::Repaired(copies)) => {
             (id, "repair", format!("rebuilt {} lost copies of its checkpoint", copies.len()))
         }
-        Op::Attempt { job: id, op: AttemptOp::Checkpoint { .. }, .. } => {
-            (id, "checkpoint", "a checkpoint is due, and begins".into())
+        Op::Attempt { job: id, op: AttemptOp::Checkpoint { pauses, .. }, .. } => {
+            let how = if *pauses { "in a pause" } else { "beside the job" };
+            (id, "checkpoint", format!("a checkpoint is due, and begins {how}"))
         }
         Op::Attempt { job: id, op: AttemptOp::Recall(_), .. } => {
             (id, "recall", "a lease ran out, so the blocks not yet begun are taken back".into())

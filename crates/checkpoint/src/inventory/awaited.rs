@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_protocol::{CorrelatedLoss, FailureDomain, MachineName, PackId};
+use stencil_protocol::{CheckpointId, CorrelatedLoss, FailureDomain, JobId, MachineName, PackId};
 
 use super::{Inventory, REPAIR_TIMEOUT_MS, SHUN_MS};
 use crate::Manifest;
@@ -74,6 +74,11 @@ pub(super) struct Departure {
 pub(super) type Departures = BTreeMap<MachineName, Departure>;
 
 impl Inventory {
+    /// Whether stores have lately been receiving this checkpoint from its writers.
+    pub fn is_receiving(&self, job: JobId, checkpoint: CheckpointId) -> bool {
+        self.arrivals.get(&(job, checkpoint)).is_some_and(|&until_ms| self.now_ms < until_ms)
+    }
+
     /// Call it while the machine is still listed as connected.
     pub(super) fn note_departure(&mut self, name: &MachineName) {
         if self.machines.contains_key(name) && self.may_take_copies(name) {

@@ -2,9 +2,6 @@
 
 use stencil_model::Iteration;
 
-/// The weight of the newest sample.
-const SMOOTHING: f64 = 0.3;
-
 /// Compares a job's speed during checkpoints with its speed between them.
 #[derive(Clone, Debug, Default)]
 pub struct CostMeter {
@@ -16,7 +13,6 @@ pub struct CostMeter {
     saving: Window,
     /// The latest quiet window with any progress. Saves that run back to back have none between them.
     usual: Window,
-    cost_ms: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,11 +22,6 @@ struct Window {
 }
 
 impl CostMeter {
-    /// The progress lost to a recent checkpoint. Noise can make it negative.
-    pub fn cost_ms(&self) -> Option<f64> {
-        self.cost_ms
-    }
-
     pub fn observe(&mut self, now_ms: u64, iterations: Iteration, is_saving: bool) {
         self.disturbed |= is_saving;
         let (then_ms, before) = *self.last.get_or_insert((None, iterations));
@@ -49,26 +40,24 @@ impl CostMeter {
         self.last = None;
     }
 
-    /// Takes a sample from the checkpoint that was just saved after `duration_ms`.
-    pub fn sample(&mut self, duration_ms: u64) {
+    /// The progress lost to the checkpoint that was just saved after `duration_ms`, if that can be told.
+    pub fn sample(&mut self, duration_ms: u64) -> Option<i64> {
         let saving = self.saving;
         self.restart();
         let quiet = self.usual;
-        if quiet.iterations > 0 && saving.iterations > 0 {
+        (quiet.iterations > 0 && saving.iterations > 0).then(|| {
             let usual_ms = saving.iterations as f64 * quiet.ms as f64 / quiet.iterations as f64;
             let (limit_ms, seen_ms) = (duration_ms as f64, saving.ms.max(1) as f64);
             // Any part of the save that was left out would have slowed the job as much as the rest.
             let whole = (limit_ms / seen_ms).max(1.0);
-            let sample_ms = ((seen_ms - usual_ms) * whole).clamp(-limit_ms, limit_ms);
-            let before_ms = self.cost_ms.unwrap_or(sample_ms);
-            self.cost_ms = Some(before_ms + SMOOTHING * (sample_ms - before_ms));
-        }
+            ((seen_ms - usual_ms) * whole).clamp(-limit_ms, limit_ms) as i64
+        })
     }
 
     /// Drops the unfinished sample.
     pub fn restart(&mut self) {
         let usual = if self.quiet.iterations > 0 { self.quiet } else { self.usual };
-        *self = Self { cost_ms: self.cost_ms, usual, ..Self::default() };
+        *self = Self { usual, ..Self::default() };
     }
 }
 
@@ -93,9 +82,8 @@ mod tests {
         meter.observe(40_000, Iteration(80), true);
         let costs_ms = [2, 1].map(|pace| {
             run_for_20_s(&mut meter, pace, true);
-            meter.sample(20_000);
-            meter.cost_ms()
+            meter.sample(20_000)
         });
-        assert_eq!(costs_ms, [Some(10_000.0), Some(10_000.0 + SMOOTHING * 5_000.0)]);
+        assert_eq!(costs_ms, [Some(10_000), Some(15_000)]);
     }
 }

@@ -14,7 +14,7 @@ const SAME_FAILURE_MS: i128 = 5_000;
 /// A job's rollbacks. The long run gives a steady estimate, and the last few give a quick one.
 #[derive(Clone, Debug)]
 pub struct Failures {
-    watched_since_ms: u64,
+    watched_since_ms: i128,
     rollbacks: u32,
     /// The times of the latest failures, newest first. They may be before the clock's zero.
     recent: VecDeque<i128>,
@@ -22,16 +22,13 @@ pub struct Failures {
 
 impl Failures {
     pub fn new(now_ms: u64) -> Self {
-        Self { watched_since_ms: now_ms, rollbacks: 0, recent: VecDeque::new() }
-    }
-
-    pub fn on_rollback(&mut self, now_ms: u64) {
-        self.rollbacks += 1;
-        self.recall(now_ms.into());
+        Self { watched_since_ms: now_ms.into(), rollbacks: 0, recent: VecDeque::new() }
     }
 
     /// Notes a rollback, which may be from before the job was watched. Give the oldest first.
-    pub fn recall(&mut self, at_ms: i128) {
+    pub fn on_rollback(&mut self, at_ms: i128) {
+        self.rollbacks += 1;
+        self.watched_since_ms = self.watched_since_ms.min(at_ms);
         if self.recent.front().is_none_or(|latest_ms| at_ms - latest_ms >= SAME_FAILURE_MS) {
             self.recent.truncate(RECENT_MAX - 1);
             self.recent.push_front(at_ms);
@@ -41,7 +38,7 @@ impl Failures {
     /// The mean time between failures: the shorter of the two estimates.
     pub fn mean_gap_ms(&self, now_ms: u64, machines: u32) -> f64 {
         let prior_ms = MACHINE_MTBF_MS / f64::from(machines.max(1));
-        let watched_ms = now_ms.saturating_sub(self.watched_since_ms) as f64;
+        let watched_ms = (i128::from(now_ms) - self.watched_since_ms).max(0) as f64;
         let failures = PRIOR_OBSERVED_MS / prior_ms + f64::from(self.rollbacks);
         let long_run_ms = ((PRIOR_OBSERVED_MS + watched_ms) / failures).min(prior_ms);
         self.recent_gap_ms(now_ms).map_or(long_run_ms, |ms| long_run_ms.min(ms as f64))

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stencil_checkpoint::Copysets;
+use stencil_checkpoint::{Copysets, SaveTimings};
 use stencil_model::files::FileUse;
 use stencil_model::{Failure, Iteration, KernelId, Place, Scalar, Statement, StatementId, ValueId};
 use stencil_placement::{Footprint, Rearrangement};
@@ -148,6 +148,8 @@ pub enum JobOp {
     KeepForScript,
     /// After repairs, only these losses would take every copy of some pack of this saved checkpoint.
     Spread(CheckpointId, BTreeSet<CorrelatedLoss>),
+    /// The job's saves have taken this long.
+    Timed(SaveTimings),
 }
 
 /// A change to one attempt.
@@ -163,8 +165,8 @@ pub enum AttemptOp {
     /// Change the placement, and run the job again from its start, so that no state need be sent.
     /// If a checkpoint has begun meanwhile, it is an ordinary patch.
     StartAgain(Box<PlannedPatch>),
-    /// Order a checkpoint, written over about `deadline_ms`. A whole one has the fields that have
-    /// not changed, too. Its id is `above` any that the stores were seen to hold, so that what a lost
+    /// Order a checkpoint, with this `deadline_ms` in each worker's order. A whole one has the fields that
+    /// have not changed, too. Its id is `above` any that the stores were seen to hold, so that what a lost
     /// history left there is deleted.
     Checkpoint {
         copysets: Box<Copysets>,
@@ -174,6 +176,9 @@ pub enum AttemptOp {
         /// Whether nothing waits for it, so that it can be put off to a cut of the script's own.
         #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
         may_defer: bool,
+        /// Whether nothing is sequenced behind it until it is saved or given up.
+        #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+        pauses: bool,
     },
     /// The pending checkpoint is saved.
     Acknowledge(Box<Acknowledgement>),

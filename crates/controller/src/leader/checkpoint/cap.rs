@@ -27,6 +27,8 @@ pub struct LostWorkCap {
     /// the last checkpoint that does not save them.
     untimed_after: Option<Option<CheckpointId>>,
     is_holding: bool,
+    /// Whether the workers have come to a checkpoint for which the job pauses.
+    is_paused: bool,
 }
 
 impl LostWorkCap {
@@ -40,7 +42,7 @@ impl LostWorkCap {
         let since = |began_ms, logged_ms: u64| {
             now.wall_ms.saturating_sub(began_ms).max(logged_ms.saturating_add(granted_ms))
         };
-        let saved_ms = job.checkpoints.saved.as_ref().map_or(job.started_ms, |it| it.began_ms);
+        let saved_ms = job.unsaved_from_ms().max(job.run.placed_ms);
         let has_unsaved = is_inherited && job.run.sequenced != job.history.base;
         let pending = job.checkpoints.pending.as_ref();
         let latest = job.events.since(job.events.next().saturating_sub(1));
@@ -54,8 +56,7 @@ impl LostWorkCap {
             saved: job.checkpoints.manifest.saved(),
             unsaved_ms: if has_unsaved { since(saved_ms, since_saved_ms) } else { 0 },
             pending: pending.map(|it| (it.id, since(it.began_ms, since_pending_ms))),
-            working_since: None,
-            is_holding: false,
+            ..Self::default()
         }
     }
 
@@ -64,6 +65,9 @@ impl LostWorkCap {
     pub fn count_progress(&mut self, job: &Job, is_working: bool, now: Clock) {
         self.count_time(now.ms, now.wall_ms, is_working);
         self.follow(job.checkpoints.manifest.saved(), job.checkpoints.manifest.pending());
+        self.is_paused = job.is_paused_for_save() && !is_working;
+        // Such a checkpoint saves all that is done while it is pending.
+        self.pending.iter_mut().filter(|_| job.is_paused_for_save()).for_each(|it| it.1 = 0);
     }
 
     /// Decides whether the finished orders before `until` must wait for a checkpoint. `None` means
@@ -78,9 +82,9 @@ impl LostWorkCap {
         self.is_holding
     }
 
-    /// Whether finished work waits for a checkpoint.
+    /// Whether the job stands still for a checkpoint: it has paused, or its finished work waits.
     pub fn is_holding(&self) -> bool {
-        self.is_holding
+        self.is_holding || self.is_paused
     }
 
     /// Whether the job has a cap.
@@ -110,7 +114,7 @@ impl LostWorkCap {
 
     /// The reason for the user, while the job is held back.
     pub fn why_held(&self, job: &Job) -> Option<String> {
-        let cap = span(self.limit_ms.filter(|_| self.is_holding)?);
+        let cap = span(self.limit_ms.filter(|_| self.is_holding())?);
         let remedy = match job.checkpoints.why_not_saved() {
             Some(why) if self.saved.is_none() => format!(
                 "{why}; mend that or add a machine, or cancel the job and run it with no cap"

@@ -106,6 +106,8 @@ pub(crate) struct Job {
     /// Whether Ctrl-C in its driver has cancelled it, which keeps its checkpoint.
     #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
     is_interrupted: bool,
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub save_timings: stencil_checkpoint::SaveTimings,
 }
 
 impl Job {
@@ -268,7 +270,9 @@ impl Job {
                 }
                 self.waiting = machines;
             }
+            JobOp::Timed(timings) => self.save_timings = timings,
             JobOp::NotSaved(checkpoint, reason) => {
+                self.end_pause();
                 if self.checkpoints.give_up(checkpoint, &reason) {
                     self.note(EventKind::CheckpointFailed { reason }, cx);
                     self.exports.on_checkpoint_failed();
@@ -313,12 +317,12 @@ impl Job {
             AttemptOp::Fetch(key, fetch) => self.want_fetch(key, fetch, cx),
             AttemptOp::Patch(patch) => drop(self.apply_patch(*patch, cx)),
             AttemptOp::StartAgain(patch) => self.start_again(*patch, cx),
-            AttemptOp::Checkpoint { copysets, deadline_ms, is_whole, above, may_defer } => {
+            AttemptOp::Checkpoint { copysets, deadline_ms, is_whole, above, may_defer, pauses } => {
                 let manifest = self.checkpoints.manifest_mut();
                 above.into_iter().for_each(|id| manifest.skip_ids_below(id.next()));
                 match may_defer {
-                    true => self.checkpoint_at_next_cut(*copysets, deadline_ms, cx),
-                    false => self.checkpoint(&copysets, deadline_ms, is_whole, cx),
+                    true => self.checkpoint_at_next_cut(*copysets, deadline_ms, pauses, cx),
+                    false => self.checkpoint_here(&copysets, deadline_ms, is_whole, pauses, cx),
                 }
             }
             AttemptOp::Acknowledge(acknowledgement) => self.acknowledge(*acknowledgement, true, cx),

@@ -29,6 +29,8 @@ struct Deferred {
     copysets: Copysets,
     deadline_ms: u32,
     position: Position,
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pauses: bool,
 }
 
 impl Awaited {
@@ -72,10 +74,17 @@ impl Deferral {
 
 impl Job {
     /// Orders a checkpoint here, or else at the next place where the script itself has a cut.
-    pub fn checkpoint_at_next_cut(&mut self, copysets: Copysets, deadline_ms: u32, cx: &Applying) {
+    pub fn checkpoint_at_next_cut(
+        &mut self,
+        copysets: Copysets,
+        deadline_ms: u32,
+        pauses: bool,
+        cx: &Applying,
+    ) {
         if self.checkpoints.pending.is_none() {
             let position = self.run.next;
-            self.run.deferral.checkpoint = Some(Deferred { copysets, deadline_ms, position });
+            self.run.deferral.checkpoint =
+                Some(Deferred { copysets, deadline_ms, position, pauses });
             self.order_deferred_checkpoint(cx);
         }
     }
@@ -83,7 +92,7 @@ impl Job {
     pub(super) fn order_deferred_checkpoint(&mut self, cx: &Applying) {
         let is_due = self.run.deferral.is_due();
         if let Some(it) = self.run.deferral.checkpoint.take_if(|_| is_due) {
-            self.checkpoint(&it.copysets, it.deadline_ms, false, cx);
+            self.checkpoint_here(&it.copysets, it.deadline_ms, false, it.pauses, cx);
         }
     }
 }

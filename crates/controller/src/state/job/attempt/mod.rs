@@ -7,6 +7,7 @@ mod deferral;
 mod ghost_zones;
 mod membership;
 mod patches;
+mod pause;
 mod recall;
 mod saving;
 mod sequencer;
@@ -19,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use stencil_model::{Iteration, Schema, Structure, ValueId};
 use stencil_protocol::client::Fetch;
 use stencil_protocol::worker::{Entry, Grant, Lease, Order, Secured};
-use stencil_protocol::{Assignment, Epoch, Position, RankId};
+use stencil_protocol::{Assignment, CheckpointId, Epoch, Position, RankId};
 use stencil_template::{Cache, CurrentHalos, Template};
 
 pub(crate) use self::saving::HISTORY_BYTES_MAX;
@@ -60,6 +61,9 @@ pub(crate) struct Run {
     pub deferral: deferral::Deferral,
     #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
     pub leases: Leases,
+    /// The latest checkpoint for which the job has paused.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    paused_for: Option<CheckpointId>,
     /// A fetch that waits for the sequencer.
     fetch: Option<Fetch>,
     /// How many batches have had blocks. The first are small, since nobody knows their cost yet.
