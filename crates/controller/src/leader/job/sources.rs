@@ -12,7 +12,7 @@ use crate::leader::{Output, Registry};
 use crate::state::Job;
 
 /// A machine that sheds partitions is probably slow. For each one it is passed over for so many reads.
-/// One that has shed all counts as if it shed that many more.
+/// One that has shed all is asked last.
 const HANDICAP: usize = 4;
 
 #[derive(Default)]
@@ -35,38 +35,38 @@ impl Sources {
     ) {
         let (attempt, advised) = std::mem::replace(&mut self.advised, (job.attempt, job.run.next));
         let advised = if attempt == job.attempt { advised } else { Position(0) };
-        if job.run.patched <= advised || job.checkpoints.replicated().is_none() {
-            return;
-        }
-        let manifest = &job.checkpoints.manifest;
-        for batch in job.run.batches_after(advised) {
-            let (mut gains, mut queues) = (Vec::new(), BTreeMap::new());
-            for (rank, entry) in
-                batch.private.iter().flat_map(|(&id, all)| all.iter().map(move |it| (id, it)))
-            {
-                let (Order::Patch(patch), Some(it)) = (&entry.order, job.allocation.get(rank))
-                else {
-                    continue;
-                };
+        let entries = job.run.batches_after(advised).flat_map(|it| &it.private);
+        let (mut gains, mut queues) = (Vec::new(), BTreeMap::new());
+        for (id, entry) in entries.flat_map(|(&id, all)| all.iter().map(move |it| (id, it))) {
+            if let (Order::Patch(patch), Some(rank)) = (&entry.order, job.allocation.get(id)) {
                 let moved = patch.share.arrivals.iter().filter(|it| it.from.is_some());
                 let moved = Vec::from_iter(moved.map(|it| it.partition));
                 let shed = patch.share.departures.len().saturating_sub(moved.len());
-                *queues.entry((&it.info.name.machine, None)).or_default() += HANDICAP * shed;
-                gains.push((job.assignment(rank), entry.position, &it.info, moved));
+                *queues.entry((&rank.info.name.machine, None)).or_default() += HANDICAP * shed;
+                gains.extend((!moved.is_empty()).then_some((
+                    id,
+                    entry.position,
+                    &rank.info,
+                    moved,
+                )));
             }
-            for (rank, worker) in job.allocation.staying() {
-                if job.placement.partitions(rank).is_empty() {
-                    *queues.entry((&worker.name.machine, None)).or_default() += HANDICAP * HANDICAP;
-                }
-            }
-            for (assignment, position, worker, moved) in gains {
-                let reads =
-                    inventory.plan_reads(manifest, &worker.name.machine, &moved, &mut queues);
-                let reads = reads.ok().filter(|reads| !reads.is_empty());
-                if let Some((conn, reads)) = registry.session(worker).zip(reads) {
-                    out.tell_worker(conn, ToWorker::Sources(assignment, position, reads));
-                    self.timed = Some(((job.attempt, batch.until), now_ms));
-                }
+        }
+        let Some(last) = gains.iter().map(|it| it.1).max() else { return };
+        self.timed = Some(((job.attempt, last.next()), now_ms));
+        let emptied =
+            job.allocation.staying().filter(|it| job.placement.partitions(it.0).is_empty());
+        queues.extend(emptied.map(|(_, it)| ((&it.name.machine, None), usize::MAX / 2)));
+        // A patch for a pause is logged just before the acknowledgement, so that no block precedes it.
+        let mut manifest = job.checkpoints.manifest.clone();
+        if job.is_paused_for_save() && inventory.safety(&manifest).is_some() {
+            manifest.pending().map(|id| manifest.acknowledge(id));
+        } else if job.checkpoints.replicated().is_none() {
+            return;
+        }
+        for (id, position, worker, moved) in gains {
+            let reads = inventory.plan_reads(&manifest, &worker.name.machine, &moved, &mut queues);
+            if let Some((conn, reads)) = registry.session(worker).zip(reads.ok()) {
+                out.tell_worker(conn, ToWorker::Sources(job.assignment(id), position, reads));
             }
         }
     }
