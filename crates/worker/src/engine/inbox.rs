@@ -1,5 +1,6 @@
 //! Halos that have arrived for a partition.
 
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 use stencil_model::{Halo, Link};
 use stencil_protocol::Position;
@@ -43,7 +44,8 @@ impl Inbox {
     /// The first of `links` over which nothing has come with this stamp.
     pub fn first_missing(&self, stamp: Stamp, links: &[Link]) -> Option<usize> {
         let halos = self.batches().find(|it| it.0 == stamp).map_or(&[][..], |it| &it.1);
-        links.iter().position(|link| halos.iter().all(|halo| halo.key() != link.key()))
+        let arrived = FxHashSet::from_iter(halos.iter().map(Halo::key));
+        links.iter().position(|link| !arrived.contains(&link.key()))
     }
 
     /// Drops halos for orders that the partition has finished. They can only be duplicates.
