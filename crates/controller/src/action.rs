@@ -12,6 +12,9 @@ use crate::Command;
 
 /// The longest that an owner should leave between calls to [`on_tick`](crate::Controller::on_tick).
 pub const TICK_MS: u64 = 20;
+/// The most messages that the server gives a controller between two polls. A node's greeting lists
+/// all its packs, so thousands of them would make a turn long.
+pub const INPUTS_IN_TURN: usize = 256;
 
 id_type! {
     /// A connection. Never reused.

@@ -16,7 +16,7 @@ pub mod state;
 #[cfg_attr(fuzzing, allow(unused))]
 mod tests;
 
-pub use action::{Action, ConnId, Now, Outgoing, TICK_MS, Ticket};
+pub use action::{Action, ConnId, INPUTS_IN_TURN, Now, Outgoing, TICK_MS, Ticket};
 pub use controller::Controller;
 pub use server::{Config, LOG_FOLDER, ServeError, recover, serve, serve_on};
 pub use state::{AttemptOp, Command, State};

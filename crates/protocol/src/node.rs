@@ -188,8 +188,8 @@ pub enum ToNode {
     Welcome(Term, Timeouts),
     /// The node may not join, and why.
     Rejected(String),
-    /// It still leads.
-    Heartbeat,
+    /// It still leads. Its next heartbeat will be this many milliseconds later than usual.
+    Heartbeat(u32),
     /// Have the store do this.
     Store(StoreOrder),
     /// Run the driver of the job with this id and name, unless it is running here already. It is

@@ -85,6 +85,12 @@ impl Timeouts {
         self.heartbeat_ms
     }
 
+    /// What the leader of so many machines adds to the time between its own heartbeats, so that it
+    /// sends about 2,000 in each usual one. Nodes still find its successor within the failure timeout.
+    pub fn heartbeat_extra_ms(self, machines: usize) -> u32 {
+        ((machines as u64 / 2_000).min(4) * self.heartbeat_ms) as u32
+    }
+
     /// The silence after which a machine or a worker is declared failed. A new leader also gives
     /// everyone this long to reconnect.
     pub fn failure_ms(self) -> u64 {

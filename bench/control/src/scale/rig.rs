@@ -3,7 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 
-use stencil_controller::{Action, ConnId, Controller, Now, Outgoing, TICK_MS};
+use stencil_controller::{Action, ConnId, Controller, INPUTS_IN_TURN, Now, Outgoing, TICK_MS};
 use stencil_fixtures as fixtures;
 use stencil_protocol::account::{Sample, Usage};
 use stencil_protocol::client::{FromDriver, Reply, Request, RetryKey};
@@ -18,8 +18,6 @@ use super::{Args, Cost, Meter};
 use crate::Result;
 use crate::codec::{decode, encode};
 
-/// The most inputs that one turn takes.
-const INPUTS_IN_TURN: usize = 64;
 const DRIFT_MS: u64 = 500;
 
 pub enum Input {

@@ -13,7 +13,7 @@ use super::callers::CutOffCallers;
 use super::connections::{Input, Instruction};
 use super::witness_gate::WitnessGate;
 use super::{INPUTS_MAX, ServeError, now};
-use crate::{Action, ConnId, Controller, Now, Outgoing, TICK_MS};
+use crate::{Action, ConnId, Controller, INPUTS_IN_TURN, Now, Outgoing, TICK_MS};
 
 /// What a turn wants done to connections.
 type Todo = Vec<(ConnId, Instruction)>;
@@ -52,7 +52,7 @@ impl Turns {
             }
             let logged = std::iter::from_fn(|| updates.try_recv().ok());
             batch.extend(logged.map(Input::Log).take(INPUTS_MAX));
-            batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(INPUTS_MAX));
+            batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(INPUTS_IN_TURN));
             let todo = self.take(now(started), batch)?;
             if !todo.is_empty() && outputs.send(todo).await.is_err() {
                 break;

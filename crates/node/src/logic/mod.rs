@@ -238,7 +238,7 @@ impl Node {
             }
             // Only the leader of the highest term seen gives orders.
             _ if !from_leader => {}
-            ToNode::Heartbeat => self.led_ms = now,
+            ToNode::Heartbeat(extra) => (self.led_ms, self.search.extra_ms) = (now, extra.into()),
             ToNode::Hurry => {
                 let time_ms = self.timeouts.failure_ms();
                 let tell =

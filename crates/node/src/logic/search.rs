@@ -62,6 +62,8 @@ pub(super) struct Search {
     next_call: CallId,
     /// When a leader last spoke.
     led_ms: u64,
+    /// How much later than usual it said that its next heartbeat would be.
+    pub extra_ms: u64,
 }
 
 impl Search {
@@ -108,7 +110,7 @@ impl Search {
     }
 
     pub fn is_searching(&self, now: u64) -> bool {
-        self.leader().is_none() || now - self.led_ms >= self.timeouts.suspicion_ms()
+        self.leader().is_none() || now - self.led_ms >= self.timeouts.suspicion_ms() + self.extra_ms
     }
 
     /// Whether every controller seems to have stopped, and not to be paused, cut off or electing.
@@ -120,7 +122,7 @@ impl Search {
         let searching = self.is_searching(now);
         // Those on standby announce a new leader unasked. Asking them too is only a backstop, and
         // waits until an election should be over, because a thousand nodes' questions would slow it.
-        let overdue = now - self.led_ms >= self.timeouts.election_ms();
+        let overdue = now - self.led_ms >= self.timeouts.election_ms() + self.extra_ms;
         for line in &mut self.lines {
             line.expire(now, self.timeouts, actions);
             if line.is_due(now, if line.call.is_some() { overdue } else { searching }) {

@@ -84,7 +84,7 @@ fn is_start(action: &Action) -> bool {
 }
 
 fn healthy(node: &mut Node) {
-    node.on_message(CallId(0), ToNode::Heartbeat);
+    node.on_message(CallId(0), ToNode::Heartbeat(0));
     node.on_worker_answer(0);
 }
 
@@ -145,7 +145,7 @@ fn a_lower_term_that_goes_on_leading_alone_is_followed_with_new_workers() {
         (0..60).find(|_| {
             let mut actions = rig.pass_with(1000, |node| node.on_worker_answer(0));
             if is_contested {
-                rig.hear(0, ToNode::Heartbeat);
+                rig.hear(0, ToNode::Heartbeat(0));
             }
             for action in &actions {
                 if let Action::Dial(id, to) = action
@@ -218,7 +218,7 @@ fn a_pause_of_the_node_condemns_nobody() {
 #[test]
 fn a_worker_is_killed_for_a_long_silence_but_not_a_short_one() {
     let mut rig = Rig::led();
-    let beat = |node: &mut Node| node.on_message(CallId(0), ToNode::Heartbeat);
+    let beat = |node: &mut Node| node.on_message(CallId(0), ToNode::Heartbeat(0));
     assert!(!rig.pass_with(2500, beat).contains(&Action::KillWorker(0)));
     let mut actions = rig.pass_with(1000, beat);
     actions.retain(|action| !is_routine(action) && *action != Action::InspectWorker(0));
@@ -397,4 +397,17 @@ fn the_next_leader_hears_of_a_drivers_success_too() {
     rig.hear(1, ToNode::Elected("b:1".into()));
     let told = rig.hear(1, ToNode::Welcome(Term(6), Timeouts::default()));
     assert!(told.contains(&Action::Send(CallId(1), FromNode::DriverSucceeded(JobId(1)))));
+}
+
+#[test]
+fn a_leader_that_announces_slower_heartbeats_is_suspected_that_much_later() {
+    let ms_until_suspected = |extra_ms| {
+        let mut rig = Rig::led();
+        rig.hear(0, ToNode::Heartbeat(extra_ms));
+        while !rig.node.search.is_searching(rig.node.now_ms) {
+            rig.pass_with(TICK_MS, |node| node.on_worker_answer(0));
+        }
+        rig.time_ms - TICK_MS
+    };
+    assert_eq!([0, 800].map(ms_until_suspected), [600, 1400]);
 }

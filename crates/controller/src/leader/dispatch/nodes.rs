@@ -143,6 +143,9 @@ impl Leader {
             self.hang_up(state, earlier);
         }
         self.out.tell_node(conn, ToNode::Welcome(self.out.term(), self.now.timeouts));
+        if self.nodes_told.1 > 0 {
+            self.out.tell_node(conn, ToNode::Heartbeat(self.nodes_told.1));
+        }
         if !self.members.is_empty() {
             self.out.tell_node(conn, ToNode::Controllers(self.members.clone()));
         }

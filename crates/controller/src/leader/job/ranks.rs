@@ -18,6 +18,9 @@ const RELAY_RANKS_MIN: usize = 256;
 /// whatever the tree has lost, and shows which ranks are behind.
 const RELAY_PATIENCE_MS: u64 = 1_000;
 
+/// So many ranks are sent their shares in one turn. Each takes the leader about 0.1 ms.
+const JOINS_IN_TURN: usize = 512;
+
 /// What the leader knows of one rank.
 #[derive(Default)]
 struct RankView {
@@ -55,6 +58,8 @@ pub struct Ranks {
     absent: BTreeMap<RankId, Absence>,
     /// Ranks that cannot join until a copy of their part of the checkpoint turns up.
     held_back: BTreeSet<RankId>,
+    /// Ranks that have yet to be sent their shares only because the turn would have been too long.
+    unadmitted: BTreeSet<RankId>,
     /// The sum over all ranks.
     state_bytes: u64,
     /// Every batch before this has been sent to the ranks that were present.
@@ -227,7 +232,7 @@ impl Ranks {
             }
             for rank in ranks {
                 if batch.joining.as_ref().is_some_and(|joining| joining.ranks.contains(&rank)) {
-                    self.send_join(job, rank, batch, inventory, out);
+                    self.unadmitted.insert(rank);
                 }
                 self.repeat_relayed(job, rank, out);
                 self.send_grant(job, rank, batch, out);
@@ -237,6 +242,7 @@ impl Ranks {
         if std::mem::replace(&mut self.recalled, recalled) < recalled {
             allocation.iter().for_each(|(id, _)| self.send_recall(job, id, out));
         }
+        self.admit_some(job, inventory, out);
     }
 
     /// Sends a batch of blocks to the root alone, if every rank has all before it and knows its place
@@ -351,7 +357,13 @@ impl Ranks {
 
     /// Lets the ranks join that were waiting for a copy of the checkpoint.
     pub fn admit_held_back(&mut self, job: &Job, inventory: &Inventory, out: &mut Output) {
-        for rank in std::mem::take(&mut self.held_back) {
+        self.unadmitted.append(&mut self.held_back);
+        self.admit_some(job, inventory, out);
+    }
+
+    /// Lets some more ranks join. Call it in every turn that has time to spare.
+    pub fn admit_some(&mut self, job: &Job, inventory: &Inventory, out: &mut Output) {
+        for rank in Vec::from_iter(self.unadmitted.extract_if(.., |_| true).take(JOINS_IN_TURN)) {
             if self.views.get(&rank).is_some_and(|it| it.conn.is_some() && it.granted.is_none()) {
                 self.catch_up(job, rank, inventory, out);
             }
