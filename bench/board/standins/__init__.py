@@ -42,12 +42,19 @@ def addresses(count: int) -> list[str]:
 
 class StandIns:
     def __init__(
-        self, layout: Layout, run: Run, settings: Settings, slow_disks: int, folder: Path
+        self,
+        layout: Layout,
+        run: Run,
+        settings: Settings,
+        slow_disks: int,
+        folder: Path,
+        health: Sequence[trace.Health] = (),
     ) -> None:
+        """The machines are the recorded ones, unless their `health` is given."""
         self._layout, self._run, self._folder = layout, run, folder
         self._time_scale = settings.time_scale
         self._bulk_scale = settings.scale / settings.time_scale
-        self._health = trace.choose(layout.workers, run.seed, slow_disks)
+        self._health = health or trace.choose(layout.workers, run.seed, slow_disks)
         self._namespaces: list[str] = []
         self._relay: subprocess.Popen[str] | None = None
 
@@ -89,14 +96,18 @@ class StandIns:
             return self._health[worker].stolen(seconds())
 
         def set_links(is_over: threading.Event) -> None:
-            assert self._relay
             while not is_over.wait(0.1):
-                for index, health in enumerate(self._health, first):
-                    print(index, 2 * health.link(seconds()), file=self._relay.stdin, flush=True)
+                self.set_links(seconds())
 
         steal = functools.partial(thief.steal, pids[first:], stolen, self._run.seed)
         with in_background(steal), in_background(set_links):
             yield
+
+    def set_links(self, seconds: float) -> None:
+        """Gives the links their rates at this time of the recording."""
+        assert self._relay
+        for index, health in enumerate(self._health, self._layout.controllers):
+            print(index, 2 * health.link(seconds), file=self._relay.stdin, flush=True)
 
     def _built(self, name: str, *flags: str) -> str:
         target, source = self._folder / f"{name}.bin", Path(__file__).with_name(f"{name}.c")

@@ -3,9 +3,11 @@
 //! The driver itself does the harm, between two steps, so the job can neither end before it nor
 //! outrun it.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use stencil_client::protocol::client::JobSpec;
@@ -120,5 +122,56 @@ fn a_save_in_pieces_goes_round_a_paused_store_and_outlives_its_leader() {
         lab.signal("m6", &store, Signal::CONT);
         lab.restart(&leader);
         eventually("m6 is back", || lab.cluster.status().ok().filter(|it| it.silent.is_empty()));
+    });
+}
+
+/// Calls `cut` in five saves: at the first copy, after one, two and three quarters of them, and at the last.
+/// On a busy host it may come later. Each rollback must go to the newest checkpoint that was acknowledged.
+fn cut_at_each_stage(folder: &str, cut: impl Fn(&Lab, usize)) {
+    let earlier = Cell::new((0, 0));
+    run(folder, |lab, steps| {
+        if steps % 2 == 1 {
+            lab.await_whole();
+            let packs = await_saved(lab);
+            let newest = packs.iter().map(|it| it.checkpoint).max().unwrap();
+            earlier.set((newest, 3 * packs.iter().filter(|it| it.checkpoint == newest).count()));
+            let mut saved = Default::default();
+            for event in lab.cluster.events(NAME, false).map(Result::unwrap) {
+                match event.kind {
+                    EventKind::CheckpointSaved { .. } => saved = event.iteration,
+                    EventKind::Resumed { .. } => assert_eq!(event.iteration, saved),
+                    _ => {}
+                }
+            }
+        } else if (2..=10).contains(&steps) {
+            let ((newest, copies), quarters) = (earlier.get(), steps as usize / 2 - 1);
+            let all = || lab.machines.iter().flat_map(|it| listed(&lab.data(it)));
+            // The next may have fewer packs, so the wait has an end.
+            let end = Instant::now() + Duration::from_secs(5);
+            while all().filter(|it| it.checkpoint > newest).count() < (copies * quarters / 4).max(1)
+                && Instant::now() < end
+            {
+                std::thread::yield_now();
+            }
+            cut(lab, quarters);
+        }
+    });
+}
+
+#[test]
+fn a_workers_machine_is_destroyed_at_each_stage_of_a_save() {
+    cut_at_each_stage("destroyed", |lab, stage| {
+        let machine = &lab.machines[stage % WORKERS as usize];
+        lab.kill(&[machine]);
+        lab.wipe(machine);
+        lab.restart(machine);
+    });
+}
+
+#[test]
+fn every_host_loses_power_at_each_stage_of_a_save() {
+    cut_at_each_stage("power", |lab, _| {
+        lab.kill(&Vec::from_iter(lab.hosts()));
+        lab.hosts().for_each(|host| lab.restart(host));
     });
 }

@@ -5,6 +5,7 @@ mod confirmation;
 mod copies;
 mod drain;
 mod reconcile;
+mod rescue;
 mod restore;
 mod spread;
 mod stalls;

@@ -232,7 +232,10 @@ impl Inventory {
             return Vec::new();
         }
         let Some(ring) = self.ring() else { return Vec::new() };
-        due.sort_by_key(|&(pack, _)| self.copies.get(pack).map(|entry| entry.holders.len()));
+        // A job may stand still until its pending checkpoint is whole, which then replaces the saved one.
+        due.sort_by_cached_key(|&(pack, manifest)| {
+            (self.holders(pack).count(), manifest.pending() != Some(pack.checkpoint))
+        });
         let (mut orders, mut busy) = (Vec::new(), BTreeMap::<_, usize>::new());
         for target in self.repairs.values().filter_map(|repair| repair.target.clone()) {
             *busy.entry(target).or_default() += 1;
@@ -281,13 +284,20 @@ impl Inventory {
         self.machines.get(name).is_some_and(|machine| !machine.packs.contains(&pack))
     }
 
-    /// Whether a new pack has reached all of its holders that are still here. No more copies are on
-    /// their way then, and a job may be held back until there are enough.
+    /// Whether a new pack's writer will not make the copies that it lacks. A job may stand still until
+    /// there are enough, so they get no grace.
     fn has_lost_recipient(&self, pack: PackId, manifest: &Manifest) -> bool {
+        let planned = manifest.holders(pack);
+        // The first is the writer's own machine. A writer counts its copies even on one that has gone since.
+        let is_forsaken = || {
+            planned.first().is_some_and(|it| !self.machines.contains_key(it))
+                || self.copies.away_with(&[pack].into()).next().is_some()
+        };
         // A new leader has yet to hear from the holders.
         self.now_ms >= self.grace_ms
             && manifest.pending() == Some(pack.checkpoint)
-            && !manifest.holders(pack).iter().any(|name| self.lacks_on(name, pack))
+            && (!planned.iter().any(|name| self.lacks_on(name, pack))
+                || (planned.len() > COPIES && is_forsaken()))
     }
 
     fn start_repair(

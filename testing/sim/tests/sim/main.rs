@@ -16,6 +16,7 @@ mod other_logs;
 mod pieces;
 mod regressions;
 mod relays;
+mod rescue;
 mod restarts;
 mod scenarios;
 mod seeds;

@@ -3,10 +3,12 @@
 //! - `watchdog` finds hangs, `overruns` finds stuck tasks, and `slow_eviction` gives up on a machine
 //!   that is slow to leave. None of these can be certain. So they only ever cause a rollback, and
 //!   only when it can be carried out (`journal/suspicion.md`).
+//! - `rescue` puts a rollback off, if the checkpoint that is being written can be finished first.
 //! - `plan` chooses the workers of the next attempt.
 
 mod overruns;
 mod plan;
+mod rescue;
 mod slow_eviction;
 mod watchdog;
 
@@ -21,6 +23,7 @@ use stencil_protocol::{MachineName, Position, RankId, WorkerName};
 
 use self::overruns::Overruns;
 pub(super) use self::plan::{could_go_on, plan_rollback, wait_for_workers};
+use self::rescue::Rescue;
 pub(super) use self::slow_eviction::SlowEviction;
 use self::watchdog::Watchdog;
 use super::health::Incident;
@@ -47,6 +50,8 @@ pub(super) struct Recovery {
     is_thwarted: bool,
     /// Since when a rollback has been called for.
     since_ms: Option<u64>,
+    /// Set if the rollback that the latest poll called for might wait for the pending checkpoint.
+    rescue: Option<Rescue>,
     /// When to look again, after a look at the checkpoint's packs.
     next_try_ms: u64,
     /// The latest proposal to say which machines the job waits for, or to do without them.
@@ -268,7 +273,7 @@ impl Recovery {
         }
         let lost = self.lost_ranks(job, ranks, registry, now);
         if lost.is_empty() && ranks.fault().is_none() {
-            self.since_ms = None;
+            (self.since_ms, self.rescue) = (None, None);
             return Need::Nothing;
         }
         let waited_ms = now.ms - *self.since_ms.get_or_insert(now.ms);
@@ -295,11 +300,12 @@ impl Recovery {
         if waited_ms < gather_ms || (may_wait && job.allocation.staying().any(is_in_doubt)) {
             return Need::Time;
         }
+        self.rescue = Rescue::of(job, ranks, lost.keys().copied(), waited_ms);
         Need::Rollback { lost }
     }
 
-    /// Whether every pack can be read. If not, takes the job back to an earlier checkpoint that can,
-    /// or says which machines it waits for.
+    /// Whether every pack can be read, and no newer checkpoint is worth waiting for. If a pack cannot,
+    /// takes the job back to an earlier checkpoint, or says which machines it waits for.
     pub fn has_checkpoint(
         &mut self,
         job: &Job,
@@ -310,6 +316,9 @@ impl Recovery {
         out: &mut Output,
     ) -> bool {
         self.next_try_ms = now.ms + RETRY_MS;
+        if self.rescue.as_ref().is_some_and(|it| it.is_worthwhile(job, inventory, now)) {
+            return false;
+        }
         let manifest = &job.checkpoints.manifest;
         let needed = inventory.needed(manifest);
         let is_readable = needed.is_empty();

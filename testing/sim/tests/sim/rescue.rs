@@ -1,0 +1,167 @@
+//! Failures during a save, which the job finishes if it can before it rolls back.
+
+use stencil_sim::{Entry, Micros, Rates};
+
+use crate::*;
+
+const WORKERS: u32 = 8;
+/// The others take the places of lost ones.
+const MACHINES: u32 = WORKERS + 2;
+/// With these, a save takes about eight seconds.
+const RATES: Rates = Rates { link: 24 * SECOND, disk: 2 * SECOND };
+
+/// By this percentage of a save, every piece has left its machine.
+const LATE: u64 = 88;
+/// How long a machine is silent before it counts as lost.
+const SILENCE: Micros = 3 * SECOND;
+
+/// The job runs beside its saves, or is held back for most of each by its cap on lost work.
+#[derive(Clone, Copy, Debug)]
+enum Saves {
+    Beside,
+    Held,
+}
+
+/// A job whose second save has just been ordered.
+struct Saving {
+    world: World,
+    /// What the first save holds, and how long it took.
+    saved: Iteration,
+    save_time: Micros,
+}
+
+fn wait_for_order(world: &mut World) {
+    wait(world, |it| matches!(it, Moment::Committed(Entry::Checkpoint)).then_some(()));
+}
+
+fn saving(seed: u64, saves: Saves) -> Saving {
+    let setup = Setup {
+        reported_state_bytes: Some(2 << 30),
+        task_time: 10 * MS,
+        cores_max: 1,
+        ..setup(seed, MACHINES)
+    };
+    let mut world = World::new(setup);
+    world.run_for(2 * SECOND);
+    world.machine_hosts().into_iter().for_each(|host| world.set_rates(host, RATES));
+    let (checkpoint_every_ms, work_lost_max_ms) = match saves {
+        Saves::Beside => (Some(20_000), None),
+        Saves::Held => (None, Some(15_000)),
+    };
+    let spec =
+        JobSpec { checkpoint_every_ms, work_lost_max_ms, workers: Some(WORKERS), ..spec(NAME) };
+    world.add_job(spec, ring(20 * WORKERS, 300), false);
+    wait_for_order(&mut world);
+    let began = world.now;
+    let saved = wait_for_event(&mut world, is_saved).iteration;
+    let save_time = world.now - began;
+    wait_for_order(&mut world);
+    Saving { world, saved, save_time }
+}
+
+impl Saving {
+    /// Goes on until this share of the save should be over.
+    fn at(mut self, percent: u64) -> Self {
+        self.world.run_for(self.save_time * percent / 100);
+        self
+    }
+
+    /// One of the job's machines.
+    fn host(&mut self, nth: u64) -> Host {
+        let machine = self.world.status().jobs.remove(0).workers.remove(nth as usize).0.machine;
+        self.world.machine_hosts().into_iter().find(|it| it.machine_name() == machine).unwrap()
+    }
+
+    fn scrap(mut self, nth: u64) -> Self {
+        let host = self.host(nth);
+        self.world.scrap(host);
+        self
+    }
+
+    /// Whether the next rollback goes to a newer checkpoint than the first, and how long it took to come.
+    fn outcome(mut self) -> (bool, Micros) {
+        let began = self.world.now;
+        let resumed = wait_for_event(&mut self.world, is_resumed);
+        let outcome = (resumed.iteration > self.saved, self.world.now - began);
+        conclude(self.world);
+        outcome
+    }
+}
+
+#[test]
+fn a_save_whose_pieces_have_left_a_lost_machine_is_finished_and_rolled_back_to() {
+    for (seed, saves) in [(0, Saves::Beside), (1, Saves::Held)] {
+        let (is_rescued, time) = saving(seed, saves).at(LATE).scrap(seed).outcome();
+        assert!(is_rescued && time < SILENCE + 2 * SECOND, "{saves:?}: {is_rescued} after {time}");
+    }
+}
+
+#[test]
+fn a_save_that_has_lost_a_piece_delays_no_rollback() {
+    for (seed, saves) in [(2, Saves::Beside), (3, Saves::Held)] {
+        let (is_rescued, time) = saving(seed, saves).at(25).scrap(seed).outcome();
+        assert!(!is_rescued && time < SILENCE + 500 * MS, "{saves:?}: {is_rescued} after {time}");
+    }
+}
+
+#[test]
+fn a_killed_workers_pieces_are_rescued_from_its_own_disk() {
+    let mut it = saving(4, Saves::Held).at(45);
+    let host = it.host(0);
+    let worker = it.world.pids(Role::Worker).into_iter().find(|&pid| it.world.host_of(pid) == host);
+    it.world.kill(worker.unwrap());
+    assert!(it.outcome().0);
+}
+
+#[test]
+fn the_loss_of_a_machine_that_has_only_copies_undoes_nothing() {
+    let mut it = saving(6, Saves::Held).at(50);
+    let used = Vec::from_iter((0..WORKERS.into()).map(|nth| it.host(nth)));
+    let idle = it.world.machine_hosts().into_iter().find(|host| !used.contains(host));
+    it.world.scrap(idle.unwrap());
+    assert!(wait_for_event(&mut it.world, is_saved).iteration > it.saved);
+    assert!(!has_rolled_back(&it.world));
+    conclude(it.world);
+}
+
+#[test]
+fn a_new_leader_finishes_the_save_of_a_job_that_has_lost_a_machine() {
+    let mut it = saving(7, Saves::Beside).at(LATE).scrap(0);
+    it.world.kill(it.world.leader().unwrap());
+    assert!(it.outcome().0);
+}
+
+/// The checker looks at the disks at each acknowledgement, and at where each rollback goes.
+fn harm_each_stage_of_a_rescue(harm: impl Fn(&mut Saving)) {
+    for (seed, delay_ms) in (0..).zip([0, 2000, 3050, 3150, 3300, 3600]) {
+        let saves = if seed % 2 == 0 { Saves::Held } else { Saves::Beside };
+        let mut it = saving(seed, saves).at(LATE).scrap(0);
+        it.world.run_for(delay_ms * MS);
+        harm(&mut it);
+        it.world.run_for(15 * SECOND);
+        assert!(has_rolled_back(&it.world));
+        conclude(it.world);
+    }
+}
+
+#[test]
+fn a_second_machine_may_be_lost_at_any_stage_of_a_rescue() {
+    harm_each_stage_of_a_rescue(|it| {
+        let host = it.host(1);
+        it.world.scrap(host);
+    });
+}
+
+#[test]
+fn the_leader_may_be_lost_at_any_stage_of_a_rescue() {
+    harm_each_stage_of_a_rescue(|it| it.world.kill(it.world.leader().unwrap()));
+}
+
+#[test]
+fn all_power_may_be_cut_at_any_stage_of_a_rescue() {
+    harm_each_stage_of_a_rescue(|Saving { world, .. }| {
+        for host in world.controller_hosts().chain(world.machine_hosts()) {
+            world.power_cycle(host, SECOND);
+        }
+    });
+}
