@@ -38,7 +38,7 @@ pub use store::{
 };
 pub use testing::{MemoryDisk, plain_write};
 pub use transfer::{
-    Piece, Router, StoreServer, Transfer, WriteError, lift_throttles, read_packs, write_shard,
+    Piece, QUEUEING_MS, Router, StoreServer, Transfer, WriteError, read_packs, write_shard,
 };
 
 /// How many distinct machines hold each pack of a saved checkpoint.

@@ -10,7 +10,7 @@ use tokio_rustls::TlsStream;
 
 use crate::frame::CONTROLLER_FRAME_LIMIT;
 use crate::read_ahead::{ReadAhead, Socket};
-use crate::{Error, Receiver, Role, Sender, Service, halves, tls};
+use crate::{Error, Receiver, Role, Sender, Service, halves, socket, tls};
 
 /// How much is encrypted before it is handed to the system, so that bulk data takes few calls.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
@@ -25,6 +25,8 @@ pub struct Connection {
     role: Role,
     peer_addr: SocketAddr,
     local_addr: SocketAddr,
+    /// The size of the send buffer, once queueing has been limited.
+    window_bytes: usize,
 }
 
 impl Connection {
@@ -42,7 +44,7 @@ impl Connection {
             let limit = if is_dialer { &mut receiver.deframer.limit } else { &mut sender.limit };
             *limit = CONTROLLER_FRAME_LIMIT;
         }
-        Ok(Self { sender, receiver, service, role, peer_addr, local_addr })
+        Ok(Self { sender, receiver, service, role, peer_addr, local_addr, window_bytes: 0 })
     }
 
     /// The service that the dialer named.
@@ -104,9 +106,15 @@ impl Connection {
         });
     }
 
-    /// Lets the peer take nothing for this long, in place of the usual 30 s, before the connection fails.
-    pub fn wait_for_peer(&self, patience: Duration) -> Result<(), Error> {
-        Ok(self.stream().with_socket(|it| crate::socket::tune(it.writer().as_ref(), patience))?)
+    /// Keeps so few bytes in flight that other traffic waits about `queueing_ms` behind them, unless that
+    /// is zero. Call it before each bulk frame. `journal/pausing.md` has the measurements.
+    pub fn limit_queueing(&mut self, queueing_ms: u32) {
+        let limit = |it: &mut Socket| {
+            socket::limit_queueing(it.writer().as_ref(), self.window_bytes, queueing_ms)
+        };
+        if queueing_ms > 0 {
+            self.window_bytes = self.stream().with_socket(limit).unwrap_or(0);
+        }
     }
 
     /// Whether the connection has failed, although some of what came may still be unread. It says so once.

@@ -67,6 +67,19 @@ pub(crate) fn least_round_trip(socket: &impl AsRawFd) -> Option<Duration> {
     (least_us != u32::MAX).then(|| Duration::from_micros(least_us.into()))
 }
 
+/// Shrinks a send buffer of `bytes` if round trips exceed the shortest by `queueing_ms`, and else grows it.
+/// It holds all that is not acknowledged, so it bounds the bytes in the link's queue. Returns the new size.
+pub(crate) fn limit_queueing(socket: &impl AsFd, bytes: usize, queueing_ms: u32) -> Option<usize> {
+    const BYTES: (usize, usize) = (32 << 10, 1 << 20);
+    let info = tcp_info(&socket.as_fd())?;
+    let is_queueing = info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt) / 1000 >= queueing_ms;
+    let bytes = if is_queueing { bytes - bytes / 8 } else { bytes + bytes / 8 };
+    // With under two segments, a sender would wait for delayed acknowledgements.
+    let bytes = bytes.clamp(BYTES.0, BYTES.1).max(2 * info.tcpi_snd_mss as usize);
+    // Linux doubles what it is given.
+    SockRef::from(socket).set_send_buffer_size(bytes / 2).ok().map(|()| bytes)
+}
+
 /// Whether TCP has timed out twice in a row on what it sent, with nothing acknowledged. A peer that
 /// is slow to read does not cause this, and a congested network seldom does.
 pub(crate) fn is_retransmitting(socket: &impl AsRawFd) -> bool {
@@ -109,4 +122,24 @@ pub(crate) fn unacknowledged_bytes(socket: &impl AsFd) -> usize {
     // SAFETY: the socket is open, and this request writes one `c_int` to the address given.
     let status = unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
     if status == 0 { bytes as usize } else { ASSUMED_BYTES }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_send_buffer_grows_while_nothing_queues_and_shrinks_to_two_segments_otherwise() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let settle = |bytes, queueing_ms| {
+            (0..50).fold(bytes, |it, _| limit_queueing(&socket, it, queueing_ms).unwrap())
+        };
+        let in_effect = || SockRef::from(&socket).send_buffer_size().unwrap();
+        assert_eq!(settle(0, 60_000), 1 << 20);
+        assert!(in_effect() > 256 << 10);
+        // Any round trip exceeds the shortest by at least nothing.
+        let least = settle(1 << 20, 0);
+        assert!((32 << 10..=128 << 10).contains(&least) && in_effect() <= least);
+    }
 }

@@ -11,12 +11,10 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use rustix::process::{Signal, getpid, kill_process, set_parent_process_death_signal};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stencil_checkpoint::lift_throttles;
 use stencil_protocol::account::SampleSlot;
 use stencil_protocol::{Incarnation, WorkerName};
 use tokio::sync::watch;
@@ -95,7 +93,7 @@ fn obey(
         // The node tells the time by a worker's answers, so a hurry gets none.
         let directive = loop {
             match read(&mut socket)? {
-                Directive::Hurry(ms) => lift_throttles(Duration::from_millis(ms)),
+                Directive::Hurry(_) => {}
                 other => break other,
             }
         };

@@ -10,7 +10,6 @@ mod server;
 mod session;
 #[cfg(test)]
 mod tests;
-mod throttle;
 mod upload;
 mod write;
 
@@ -26,9 +25,11 @@ pub use self::pieces::Piece;
 pub use self::read::read_packs;
 pub use self::router::{Router, Transfer};
 pub use self::server::StoreServer;
-pub use self::throttle::lift_throttles;
 pub use self::write::{WriteError, write_shard};
 use crate::{Admission, Delivery, Offer, StoreError};
+
+/// How long a repair, or a save beside its job, may keep halos waiting in the queues of links.
+pub const QUEUEING_MS: u32 = 1;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Ask {
@@ -37,12 +38,12 @@ pub(crate) enum Ask {
     Put(Offer),
     /// The store offers these packs of its own to another, and gives the [`Delivery`]. It declines unless
     /// its machine has less left to send than the worker's `backlog`, and stops if the worker hangs up.
-    PassOn { offer: Offer, to: SocketAddr, backlog: u64 },
+    PassOn { offer: Offer, to: SocketAddr, backlog: u64, queueing_ms: u32 },
     /// A worker of the store's machine says how many bytes it has left to send, whenever that changes.
     Backlog,
     /// The store gives its [`Verdict`] in a bulk frame, and then a pack of these partitions, or
     /// else of all. It hangs up if the copy turns out to be corrupt. A job waits for the partitions that it asks
-    /// for, so they are sent at once. A whole pack is for a repair, and is paced.
+    /// for, so they are sent at once. A whole pack is for a repair, and makes way for halos.
     Get(PackId, Option<Vec<PartitionId>>),
 }
 

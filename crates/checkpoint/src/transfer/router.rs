@@ -94,8 +94,6 @@ pub struct Router {
     is_helped: bool,
     /// When a copy last reached another machine.
     moved_at_ms: u64,
-    /// Until then the worker keeps a gentle pace, which other stores would not.
-    deadline_ms: u64,
 }
 
 impl Router {
@@ -118,7 +116,6 @@ impl Router {
             times_ms: Vec::new(),
             is_helped: false,
             moved_at_ms: now_ms,
-            deadline_ms: now_ms + u64::from(write.deadline_ms),
         }
     }
 
@@ -173,11 +170,7 @@ impl Router {
     pub fn wake_at_ms(&self, now_ms: u64) -> Option<u64> {
         let rests = self.peers.iter().flat_map(|it| [it.taking.until_ms, it.passing_on.until_ms]);
         let late = self.running.iter().map(|it| self.late_at_ms(it));
-        rests
-            .chain(late)
-            .chain([self.deadline_ms])
-            .filter(|ms| (now_ms + 1..u64::MAX).contains(ms))
-            .min()
+        rests.chain(late).filter(|ms| (now_ms + 1..u64::MAX).contains(ms)).min()
     }
 
     /// The bytes that have yet to reach other machines.
@@ -255,7 +248,6 @@ impl Router {
         let free = Vec::from_iter(stores().filter(is_free));
         let can_pass_on = |&from: &usize| {
             self.peers[from].passing_on.until_ms <= now_ms
-                && self.deadline_ms <= now_ms
                 && self
                     .running
                     .iter()

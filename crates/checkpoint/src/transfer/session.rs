@@ -9,18 +9,15 @@ use parking_lot::Mutex;
 use stencil_model::PartitionId;
 use stencil_net::{Access, BULK_FRAME_BYTES, BulkKey, BulkReceiver, BulkSender, Connection, Frame};
 use stencil_protocol::node::FromNode;
-use stencil_protocol::{ASSUMED_BYTES_PER_MS, PackId, Timeouts};
+use stencil_protocol::{PackId, Timeouts};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::read::{Download, attempts};
-use super::throttle::Throttle;
-use super::upload::Upload;
-use super::{Ask, Delivery, Offer, Verdict, within};
+use super::upload::{SILENCE_MAX, Upload};
+use super::{Ask, Delivery, Offer, QUEUEING_MS, Verdict, within};
 use crate::{Folder, Store, StoreError};
 
-/// How long a store waits for a peer that has fallen silent.
-const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// How many packs share a sync of the folder. Each keeps a file open until then.
 const BATCH_MAX: usize = 32;
 /// The scrubber reads so many chunks at each tick, which is at most 8 MiB a second.
@@ -106,14 +103,14 @@ pub async fn serve(
     });
     let outcome = match request.await {
         Ok((Ask::Put(offer), key)) => take(store, writes, connection, &key, &offer).await,
-        Ok((Ask::PassOn { offer, to, backlog }, _)) => {
+        Ok((Ask::PassOn { offer, to, backlog, queueing_ms }, _)) => {
             let place = writes.places.try_acquire().ok().filter(|_| writes.totals().0 < backlog);
             let outcome = match place {
                 None => Ok(Delivery::SourceBusy),
                 Some(_place) => {
                     writes.note(connection, Load::PassedOn(offer.bytes));
                     tokio::select! {
-                        outcome = pass_on(store, access, offer, to) => outcome,
+                        outcome = pass_on(store, access, offer, to, queueing_ms) => outcome,
                         _ = connection.recv::<()>() => Err(stencil_net::Error::Closed.into()),
                     }
                 }
@@ -163,9 +160,10 @@ async fn pass_on(
     access: &Access,
     offer: Offer,
     to: SocketAddr,
+    queueing_ms: u32,
 ) -> Result<Delivery, StoreError> {
     let packs = offer.packs.clone();
-    let mut upload = match Upload::begin(access, to, offer).await? {
+    let mut upload = match Upload::begin(access, to, offer, queueing_ms).await? {
         Ok(upload) => upload,
         Err(refusal) => return Ok(refusal),
     };
@@ -222,15 +220,11 @@ async fn send(
     let answer = Frame::encode(&verdict(&reader))?;
     within(SILENCE_MAX, frames.seal(answer.payload()).send(connection)).await?;
     let mut reader = reader?;
-    let bytes = reader.stored_bytes();
-    let deadline = Duration::from_millis(bytes / ASSUMED_BYTES_PER_MS);
-    let mut pace = wanted.is_none().then(|| Throttle::new(bytes, deadline));
+    let queueing_ms = if wanted.is_none() { QUEUEING_MS } else { 0 };
     while let Some(chunk) = reader.next_chunk()? {
         for piece in chunk.chunks(BULK_FRAME_BYTES) {
+            connection.limit_queueing(queueing_ms);
             within(SILENCE_MAX, frames.seal(piece).send(connection)).await?;
-        }
-        if let Some(pace) = &mut pace {
-            pace.rest_after(chunk.len()).await;
         }
     }
     Ok(())

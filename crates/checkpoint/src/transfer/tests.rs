@@ -67,7 +67,7 @@ async fn a_store_does_not_write_what_its_socket_still_holds_of_a_dropped_upload(
     let abandon = async {
         let Ask::Put(offer) = put_other() else { unreachable!() };
         let mut upload =
-            upload::Upload::begin(&access, address, offer).await.unwrap().ok().unwrap();
+            upload::Upload::begin(&access, address, offer, 0).await.unwrap().ok().unwrap();
         for chunk in crate::pack::encode(OTHER, Vec::new()).chunks(16) {
             upload.send(chunk).await.unwrap();
         }

@@ -10,32 +10,38 @@ use crate::StoreError;
 
 /// How long a store may take to answer an offer.
 pub(super) const DIAL_MAX: Duration = CONNECT_TIMEOUT;
-/// How long it may take to sync, or to make room for a chunk, on a disk that many writers share.
+/// How long either end waits for the other to take or give a chunk. The socket waits no longer.
+pub(super) const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// How long a store may take to sync, on a disk that many writers share.
 pub(super) const SYNC_MAX: Duration = Duration::from_secs(300);
 
 pub(super) struct Upload {
     connection: Connection,
     frames: BulkSender,
+    queueing_ms: u32,
 }
 
 impl Upload {
-    /// Makes the offer. The inner error is the store's refusal.
+    /// Makes the offer. The inner error is the store's refusal. For `queueing_ms`, see
+    /// [`Connection::limit_queueing`].
     pub async fn begin(
         access: &Access,
         store: SocketAddr,
         offer: Offer,
+        queueing_ms: u32,
     ) -> Result<Result<Self, Delivery>, StoreError> {
         let key = BulkKey::random()?;
         let mut connection = ask(access, store, &Ask::Put(offer), &key, DIAL_MAX).await?;
         let admission: Admission = within(DIAL_MAX, connection.recv()).await?;
         connection.reset_when_dropped();
-        Ok(admission.map(|()| Self { connection, frames: BulkSender::new(key) }))
+        Ok(admission.map(|()| Self { connection, frames: BulkSender::new(key), queueing_ms }))
     }
 
     /// Sends the next bytes of a pack.
     pub async fn send(&mut self, chunk: &[u8]) -> Result<(), StoreError> {
         for part in chunk.chunks(BULK_FRAME_BYTES) {
-            within(SYNC_MAX, self.frames.seal(part).send(&mut self.connection)).await?;
+            self.connection.limit_queueing(self.queueing_ms);
+            within(SILENCE_MAX, self.frames.seal(part).send(&mut self.connection)).await?;
         }
         Ok(())
     }

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use stencil_model::FieldId;
 use stencil_net::{Access, BulkKey};
 use stencil_protocol::worker::ShardWrite;
@@ -13,11 +12,10 @@ use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet, yield_now};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::throttle::Throttle;
 use super::upload::{DIAL_MAX, SYNC_MAX, Upload};
 use super::{Ask, Delivery, Offer, Piece, Router, Transfer, ask, silent_for, within};
+use crate::StoreError;
 use crate::pack::{self, Encoder};
-use crate::{COPIES, StoreError};
 
 /// About ten milliseconds of work.
 const CHUNKS_IN_TURN: u64 = 32;
@@ -34,7 +32,7 @@ struct Save {
     own: Option<usize>,
     /// How long a store may be silent, once another machine has the piece.
     stall_max: Duration,
-    pace: Mutex<Throttle>,
+    queueing_ms: u32,
 }
 
 /// A piece that lacks copies, and the tasks that are making them.
@@ -63,14 +61,12 @@ pub async fn write_shard(
         (Instant::now(), Router::new(write, pieces.iter().map(|it| it.bytes), 0));
     let now_ms = || began.elapsed().as_millis() as u64;
     let own = write.is_first_store_own.then_some(0);
-    let sends = (write.stores.len().min(COPIES) - own.iter().len()) as u64;
-    let bytes = sends * pieces.iter().map(|it| it.bytes).sum::<u64>();
     let save = Arc::new(Save {
         access: access.clone(),
         stores: write.stores.clone(),
         own,
         stall_max: Duration::from_millis(timeouts.store_stall_ms()),
-        pace: Throttle::new(bytes, Duration::from_millis(write.deadline_ms.into())).into(),
+        queueing_ms: write.deadline_ms,
     });
     let (backlog, mut reporter) = (watch::Sender::new(router.backlog()), JoinSet::new());
     if let Some(own) = own.filter(|_| pieces.len() > 1) {
@@ -151,7 +147,8 @@ impl Save {
         let offer = Offer { packs: piece.ids(), bytes: piece.bytes, claim };
         let outcome = match from {
             Some(from) => {
-                let request = Ask::PassOn { offer, to: self.stores[to], backlog };
+                let (to, queueing_ms) = (self.stores[to], self.queueing_ms);
+                let request = Ask::PassOn { offer, to, backlog, queueing_ms };
                 self.pass_on(self.stores[from], &request).await
             }
             None => self.send(offer, to, &piece, has_left).await,
@@ -172,7 +169,8 @@ impl Save {
         piece: &Piece,
         mut has_left: watch::Receiver<bool>,
     ) -> Result<Delivery, StoreError> {
-        let begin = Upload::begin(&self.access, self.stores[to], offer);
+        let queueing_ms = if Some(to) == self.own { 0 } else { self.queueing_ms };
+        let begin = Upload::begin(&self.access, self.stores[to], offer, queueing_ms);
         let mut upload = match self.unless_stalled(&mut has_left, begin).await? {
             Ok(upload) => upload,
             Err(refusal) => return Ok(refusal),
@@ -182,11 +180,7 @@ impl Save {
             let mut encoder = Encoder::new(*id, partitions.clone());
             while let Some(chunk) = encoder.next_chunk() {
                 self.unless_stalled(&mut has_left, upload.send(chunk)).await?;
-                if Some(to) != self.own {
-                    let rest = self.pace.lock().rest_after(chunk.len());
-                    rest.await;
-                }
-                // A save at full speed must not keep the runtime's other tasks waiting.
+                // A save must not keep the runtime's other tasks waiting.
                 sent += 1;
                 if sent % CHUNKS_IN_TURN == 0 {
                     yield_now().await;

@@ -16,7 +16,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use stencil_checkpoint::{Folder, StoreError, StoreServer, lift_throttles, mark_folder};
+use stencil_checkpoint::{Folder, StoreError, StoreServer, mark_folder};
 use stencil_protocol::node::Hello;
 use stencil_protocol::{Incarnation, JobId};
 use tokio::sync::mpsc;
@@ -199,7 +199,7 @@ impl Server {
                 self.drivers.insert(job, Task::spawn(run));
             }
             Action::StopDriver(job) => drop(self.drivers.remove(&job)),
-            Action::Hurry(time_ms) => lift_throttles(Duration::from_millis(time_ms)),
+            Action::Hurry(_) => {}
             Action::Stop => self.has_stopped = true,
         }
     }

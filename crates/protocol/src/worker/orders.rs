@@ -272,7 +272,7 @@ pub struct ShardWrite {
     pub shards: Vec<Shard>,
     /// The fields written since the last saved checkpoint.
     pub fields: Vec<FieldId>,
-    /// The writing is spread over at most this time, so that it disturbs halos little.
+    /// How long its bytes may keep a halo waiting in the queue of a link. Zero sets no limit.
     pub deadline_ms: u32,
     /// The stores that it may write to.
     #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use stencil_checkpoint::{Copysets, Cuts, Demand, Inventory, Load};
+use stencil_checkpoint::{Copysets, Cuts, Demand, Inventory, Load, QUEUEING_MS};
 use stencil_model::FieldId;
 use stencil_protocol::MachineName;
 
@@ -19,8 +19,6 @@ const OBSERVE_EVERY_MS: u64 = 100;
 const NOTICE_MS: u64 = 3_000;
 /// How long a checkpoint is put off, once its job has got to the place where it was due.
 const DEFERRAL_MS_MAX: u64 = 10_000;
-/// How long a save beside the job may keep its halos waiting in the queues of links.
-const QUEUEING_MS: u32 = 1;
 
 impl Checkpointer {
     /// Whether workers should prepare for a checkpoint.
@@ -136,7 +134,9 @@ fn cuts(job: &Job, ranks: &Ranks) -> Cuts {
     let fields = (0..schema.fields.len() as u32).map(FieldId);
     let sizes: Vec<(_, Option<u64>)> = fields.map(|field| (field, size(field))).collect();
     let lists = sizes.iter().filter(|it| it.1.is_none()).count().max(1) as u64;
-    let list_bytes = bytes.saturating_sub(sizes.iter().filter_map(|it| it.1).sum()) / lists;
+    let declared: u64 = sizes.iter().filter_map(|it| it.1).sum();
+    // Workers that are still filling their fields have yet to report them.
+    let (bytes, list_bytes) = (bytes.max(declared), bytes.saturating_sub(declared) / lists);
     Cuts::new(
         ranks.state_bytes(),
         bytes,
