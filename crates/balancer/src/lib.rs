@@ -13,6 +13,9 @@
 //! 4. `policy` makes the best patch if it saves more time than `stall` expects it to take, and
 //!    `trial` undoes it if the job has become slower. `retreat` does if the moved tasks have.
 //!
+//! Beside that, `selection` chooses the sick machines that get no work at all. Its choices go through
+//! steps 3 and 4 too, and are mostly carried out when the job pauses for a checkpoint.
+//!
 //! `journal/refining-balancer.md`, `journal/placing-by-measurement.md` and
 //! `journal/placing-by-cost.md` have the measurements behind the design and its constants.
 
@@ -22,6 +25,7 @@ mod plan;
 mod policy;
 mod refine;
 mod retreat;
+mod selection;
 mod shares;
 mod situation;
 mod speed;

@@ -24,6 +24,9 @@ const LONG_CORES_SHARE: f64 = 0.75;
 /// because a rank that is emptied can no longer be measured.
 const LONGEST_MAX: f64 = 1.1;
 
+/// The time that a partition is taken to need on a rank that is to be emptied.
+const UNUSABLE_MS: f64 = 1e9;
+
 /// A rank comes near being a straggler at this share of the slowness that makes one.
 const SUSPECT_SHARE: f64 = 0.7;
 
@@ -33,6 +36,9 @@ pub(crate) struct Sample {
     /// The ranks that may be given partitions, and every rank's account of those that it holds.
     pub ranks: Ranks,
     pub answers: BTreeMap<RankId, Loads>,
+    /// For each of those ranks, the share of its cores that may be used, and its sickness.
+    pub usable: Vec<f64>,
+    pub sickness: Vec<f64>,
     /// An answer covers only the last few iterations, so it decides only how a rank's load divides
     /// among its partitions. The load itself is taken from this.
     pub window: Window,
@@ -48,6 +54,7 @@ pub(crate) struct Model {
     /// Each rank's are together, the costliest first.
     pub tiles: Vec<Tile>,
     slowness: Vec<f64>,
+    usable: Vec<f64>,
     /// The least time that any placement allows, if links cost nothing.
     pub ideal_ms: f64,
     /// The time that a partition waits for remote halos in an iteration.
@@ -65,7 +72,7 @@ pub(crate) struct Load {
     tiles: f64,
     core_ms: f64,
     cut_links: f64,
-    bytes: f64,
+    pub bytes: f64,
     /// The number of long partitions, their times, and the squares of those.
     long: [f64; 3],
 }
@@ -73,7 +80,7 @@ pub(crate) struct Load {
 impl Model {
     /// Partitions that the driver has removed since the sample, or added, are left out.
     pub fn new(
-        Sample { ranks, answers, window, round_trip_ms }: &Sample,
+        Sample { ranks, answers, usable, window, round_trip_ms, .. }: &Sample,
         structure: &Structure,
     ) -> Self {
         let (mut tiles, mut indices) = (Vec::new(), BTreeMap::new());
@@ -115,6 +122,7 @@ impl Model {
             machines,
             ranks: ranks.clone().into_iter().collect(),
             slowness: speed::slowness(&tiles, ranks.len()),
+            usable: usable.clone(),
             tiles,
             ideal_ms: 0.0,
             latency_ms: exchanges * round_trip_ms,
@@ -180,6 +188,9 @@ impl Model {
     /// beyond [`LONG_CORES_SHARE`] is taken to leave cores idle for `caution` times its own time.
     pub fn time_ms(&self, rank: usize, load: &Load, caution: f64) -> f64 {
         let (cores, [count, sum_ms, squares]) = (self.cores(rank), load.long);
+        if cores == 0.0 {
+            return load.tiles * UNUSABLE_MS;
+        }
         let long_ms = if count > 0.0 { squares / sum_ms } else { 0.0 };
         // If long tiles outnumber the cores, then the last ones run while other cores are idle.
         let crowded_ms = if count > cores { sum_ms + (cores - 1.0) * long_ms / 2.0 } else { 0.0 };
@@ -216,9 +227,9 @@ impl Model {
         (0..self.ranks.len()).filter(is_straggler).collect()
     }
 
-    /// Whether `rank` has the memory for `load`.
+    /// Whether `rank` has the memory for `load`, and may be given it.
     pub fn fits(&self, rank: usize, load: &Load) -> bool {
-        self.ranks[rank].1.holds(load.bytes as u64)
+        self.ranks[rank].1.holds(load.bytes as u64) && (self.cores(rank) > 0.0 || load.tiles == 0.0)
     }
 
     /// The share that would be added to the time of an iteration if every link were cut.
@@ -233,7 +244,7 @@ impl Model {
     }
 
     fn cores(&self, rank: usize) -> f64 {
-        self.ranks[rank].1.weight() as f64
+        self.ranks[rank].1.weight() as f64 * self.usable[rank]
     }
 }
 

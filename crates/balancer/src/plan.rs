@@ -40,8 +40,10 @@ pub struct Planner {
     pub(crate) is_sudden: bool,
     /// Whether an earlier patch has evened out these same ranks, and so has not lasted.
     pub(crate) is_patched: bool,
-    /// Whether this would be its first patch, and it could start again for that.
+    /// Whether the job could start again to be placed afresh.
     pub(crate) may_start_again: bool,
+    /// Whether it is to carry out a choice of ranks, or to use a pause.
+    pub(crate) is_for_selection: bool,
     pub(crate) results: Sender<Vec<Plan>>,
     /// Shows its balancer that it has not ended.
     pub(crate) _alive: Arc<()>,
@@ -101,8 +103,11 @@ pub(crate) struct Plan {
     /// The busiest rank's time for an iteration, before the moves and after them.
     pub before_ms: f64,
     pub after_ms: f64,
-    /// The most that any one rank sends or receives, or any one machine over its network.
+    /// The most that any one rank sends or receives, or any one machine over its network. A sick
+    /// machine's bytes count for more, since its link is slower.
     pub transfer_bytes: f64,
+    /// The same for receiving alone. It is all that a patch costs directly after a paused checkpoint.
+    pub received_bytes: f64,
 }
 
 impl Planner {
@@ -119,6 +124,11 @@ impl Planner {
         let present = Draft::new(model, model.tiles.iter().map(|tile| tile.home));
         let before_ms = present.peak_ms();
         let plan = |kind, draft: Draft| self.plan(model, before_ms, kind, &draft);
+        if self.is_for_selection {
+            let afresh = (self.may_start_again && !self.is_scattered).then(|| self.by_cost(model));
+            let afresh = afresh.flatten().map(|draft| plan(Kind::Afresh, draft));
+            return afresh.into_iter().chain([plan(Kind::Refine, present.rationed().refined())]).collect();
+        }
         let stragglers = model.stragglers(self.is_sudden.then_some(&self.sample.window));
         let relief = (!stragglers.is_empty()).then(|| present.clone().relieved(&stragglers));
         // A scattered job's costs are expected to change, so a close fit to them would not last.
@@ -208,11 +218,13 @@ impl Planner {
             reversal.moves.push(Move { partition: tile.id, to: model.ranks[tile.home].0 });
             let is_remote = model.machines[tile.home] != model.machines[to];
             for (way, rank) in [tile.home, to].into_iter().enumerate() {
-                by_rank[rank][way] += tile.bytes;
-                by_machine[model.machines[rank]][way] += if is_remote { tile.bytes } else { 0.0 };
+                let bytes = tile.bytes / (1.0 - self.sample.sickness[rank]).powi(2);
+                by_rank[rank][way] += bytes;
+                by_machine[model.machines[rank]][way] += if is_remote { bytes } else { 0.0 };
             }
         }
-        let transfer_bytes = by_rank.into_iter().chain(by_machine).flatten().fold(0.0, f64::max);
-        Plan { patch, reversal, kind, before_ms, after_ms: draft.peak_ms(), transfer_bytes }
+        let most = |way: usize| by_rank.iter().chain(&by_machine).map(|it| it[way]).fold(0.0, f64::max);
+        let (transfer_bytes, after_ms) = (most(0).max(most(1)), draft.peak_ms());
+        Plan { patch, reversal, kind, before_ms, after_ms, transfer_bytes, received_bytes: most(1) }
     }
 }

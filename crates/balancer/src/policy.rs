@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Weak};
 
-use stencil_placement::Rearrangement;
+use stencil_placement::{Ranks, Rearrangement};
 use stencil_protocol::worker::{Loads, Report};
 use stencil_protocol::{Position, RankId};
 
@@ -12,6 +12,7 @@ use crate::Situation;
 use crate::model::Sample;
 use crate::plan::{Kind, Plan, Planner};
 use crate::retreat::{Rest, Retreat};
+use crate::selection::{Choice, Selection};
 use crate::stall::{Stall, Transfers};
 use crate::trial::Trial;
 use crate::window::{History, Span, Watch, Window};
@@ -39,13 +40,26 @@ const NEW_LOAD: f64 = 1.1;
 /// this multiple of the mean.
 const YOUNG_WINDOWS: u64 = 32;
 const EVEN_PEAK: f64 = 1.1;
-/// A sample that has led to no plans in this time is dropped.
+/// A sample that some rank has not answered in this time is dropped.
 const SAMPLE_TIMEOUT_MS: f64 = 10e3;
 /// A rank that has been emptied can no longer be measured. It is tried again only for an imbalance
 /// that has lasted this long.
 const EMPTY_RANK_PROOF_MS: f64 = 60e3;
 /// A machine that has turned into a straggler is expected to stay one for at least this long.
 const STRAGGLER_LASTS_MS: f64 = 10e3;
+/// A machine is expected to stay sick or well for at least this long.
+const SICKNESS_LASTS_MS: f64 = 30e3;
+/// What a pause or a new start gains is expected to last at least this long.
+const PAUSE_LASTS_MS: f64 = 120e3;
+/// The choice of ranks is reviewed this often, and when the job pauses. It needs this much time
+/// under the present placement, and goes by at least the second figure once it has that.
+const SELECTION_INTERVAL_MS: f64 = 2e3;
+const SELECTION_WINDOW_MS: [f64; 2] = [1.5e3, 20e3];
+/// A job is placed afresh for its sick machines only while it has had fewer patches than this.
+const RESTARTS_MAX: usize = 3;
+/// A rank that was left without work returns with this share of its cores. That tests it under load,
+/// and shortens the transfer.
+const RETURNING_SHARE: f64 = 0.5;
 
 /// What the balancer wants done.
 #[derive(Debug)]
@@ -78,6 +92,10 @@ pub struct Balancer {
     /// What followed the last retreat.
     rest: Option<Rest>,
     transfers: Transfers,
+    selection: Selection,
+    /// When the job last paused for a checkpoint, or was first polled; and the time before that pause.
+    paused_ms: Option<f64>,
+    pause_gap_ms: Option<f64>,
     /// How many plans it has advised.
     patches: usize,
     /// The fewest iterations for which an imbalance must have lasted. It doubles with each patch and
@@ -100,6 +118,11 @@ pub struct Balancer {
 #[derive(Default)]
 struct Placed {
     iteration: u64,
+    since_ms: f64,
+    /// When the choice of ranks was last reviewed, and whether the job was paused.
+    reviewed: (f64, bool),
+    /// What to do when the pause ends.
+    for_pause: Option<Verdict>,
     history: History,
     windows: u64,
     /// Whether it has been seen to be even, or is no longer young.
@@ -117,6 +140,18 @@ enum Cause {
     Proven,
     /// The latest windows are lopsided. That is enough only to relieve a straggler.
     Lopsided,
+    /// Other ranks should be left without work, or a pause will make moves cheap.
+    Selection,
+}
+
+/// A plan that is worth carrying out.
+struct Verdict {
+    plan: Plan,
+    /// The share of each iteration that it should save.
+    gain: f64,
+    stall: Stall,
+    span: Span,
+    choice: Option<Choice>,
 }
 
 /// A sample that is being taken or planned with.
@@ -124,6 +159,7 @@ struct Inquiry {
     /// The imbalance that it is about.
     span: Span,
     cause: Cause,
+    choice: Option<Choice>,
     since_ms: f64,
     answers: BTreeMap<RankId, Loads>,
     /// Where the plans will come, once every rank has answered.
@@ -161,16 +197,62 @@ impl Balancer {
     /// structure, so an edit of the graph then has to copy that.
     pub fn poll(&mut self, now: &Situation) -> Option<Advice> {
         self.transfers.poll(now);
+        self.paused_ms.get_or_insert(now.time_ms);
         let has_moved = now.placed_at != self.placed.iteration;
         if has_moved || now.iterations <= now.placed_at || !now.is_steady {
-            self.placed = Placed { iteration: now.placed_at, ..Placed::default() };
+            self.placed = Placed { iteration: now.placed_at, since_ms: now.time_ms, ..Placed::default() };
             self.watch.interrupt(now.iterations);
             return None;
         }
         self.placed.is_settled |= self.placed.windows == 0 && now.iterations > now.placed_at + 4;
-        self.placed.inquiry.take_if(|it| now.time_ms > it.since_ms + SAMPLE_TIMEOUT_MS);
-        let advice = self.watch.poll(now).and_then(|window| self.on_window(&window, now));
-        advice.or_else(|| self.hand_to_planner(now)).or_else(|| self.decide(now))
+        let is_late = |it: &Inquiry| now.time_ms > it.since_ms + SAMPLE_TIMEOUT_MS;
+        self.placed.inquiry.take_if(|it| it.plans.is_none() && is_late(it));
+        if now.is_paused {
+            self.watch.interrupt(now.iterations);
+        }
+        let window = self.watch.poll(now, &self.selection.idle);
+        let advice = window.and_then(|window| self.on_window(&window, now));
+        let advice = advice.or_else(|| self.hand_to_planner(now)).or_else(|| self.decide(now));
+        advice.or_else(|| self.review_selection(now))
+    }
+
+    /// The patch to make now, if any, since the job is about to go on after a paused checkpoint. The
+    /// new owners can then read the partitions from the stores.
+    pub fn on_end_of_pause(&mut self, now: &Situation) -> Option<Advice> {
+        self.pause_gap_ms = self.paused_ms.replace(now.time_ms).map(|it| now.time_ms - it);
+        let is_current = now.is_steady && now.placed_at == self.placed.iteration;
+        let verdict = self.placed.for_pause.take().filter(|_| is_current)?;
+        Some(self.carry_out(verdict, now))
+    }
+
+    /// Takes a sample if other ranks should have the work, or if a pause may even it out.
+    fn review_selection(&mut self, now: &Situation) -> Option<Advice> {
+        let (reviewed_ms, was_paused) = self.placed.reviewed;
+        let is_due = now.time_ms >= reviewed_ms + SELECTION_INTERVAL_MS || now.is_paused != was_paused;
+        if !is_due || !self.is_idle() {
+            return None;
+        }
+        let span = self.placed.history.latest(SELECTION_WINDOW_MS[1])?;
+        self.placed.reviewed = (now.time_ms, now.is_paused);
+        if self.patches == 0 {
+            // An earlier leader may have left some.
+            self.selection.idle.extend(now.placement.ranks().filter(|&it| now.placement.is_emptied(it)));
+        }
+        let span = Some(span).filter(|it| it.recent.wall_ms > SELECTION_WINDOW_MS[0])?;
+        let choice = self.selection.review(&span, now);
+        let is_wanted = choice.is_some() || now.is_paused && span.excess > EVEN_PEAK - 1.0;
+        self.placed.for_pause.take_if(|_| !is_wanted || !now.is_paused);
+        is_wanted.then(|| self.inquire(span, Cause::Selection, choice, now))
+    }
+
+    fn is_idle(&self) -> bool {
+        self.placed.inquiry.is_none() && self.planner.strong_count() == 0
+    }
+
+    fn inquire(&mut self, span: Span, cause: Cause, choice: Option<Choice>, now: &Situation) -> Advice {
+        let (since_ms, answers) = (now.time_ms, BTreeMap::new());
+        self.placed.inquiry = Some(Inquiry { span, cause, choice, since_ms, answers, plans: None });
+        Advice::Sample
     }
 
     fn on_window(&mut self, window: &Window, now: &Situation) -> Option<Advice> {
@@ -189,18 +271,15 @@ impl Balancer {
                 return Some(undoing);
             }
         }
-        let is_idle = self.placed.inquiry.is_none() && self.planner.strong_count() == 0;
         // The longest span is the least noisy.
         let proven = spans.into_iter().rev().filter(|span| self.is_proven(span, now));
         let spans = proven.map(|span| (span, Cause::Proven));
         let mut spans = spans.chain(lopsided.map(|span| (span, Cause::Lopsided)));
         let (span, cause) =
-            spans.find(|(span, cause)| is_idle && self.is_worth_a_sample(span, *cause, now))?;
+            spans.find(|(span, cause)| self.is_idle() && self.is_worth_a_sample(span, *cause, now))?;
         let (level, highest_ms) = self.placed.sampled.entry(cause).or_default();
         (*level, *highest_ms) = (span.whole.level, highest_ms.max(span.peak_ms()));
-        let (since_ms, answers) = (now.time_ms, BTreeMap::new());
-        self.placed.inquiry = Some(Inquiry { span, cause, since_ms, answers, plans: None });
-        Some(Advice::Sample)
+        Some(self.inquire(span, cause, None, now))
     }
 
     /// Takes the latest patches back, if their receivers have held the job up ever since.
@@ -264,14 +343,23 @@ impl Balancer {
 
     /// Asks for plans, once every rank has answered.
     fn hand_to_planner(&mut self, now: &Situation) -> Option<Advice> {
-        let Inquiry { span, answers, plans, .. } = self.placed.inquiry.as_mut()?;
+        let Inquiry { span, cause, choice, answers, plans, .. } = self.placed.inquiry.as_mut()?;
         if !now.placement.ranks().all(|rank| answers.contains_key(&rank)) {
             return None;
         }
         let uses_empty_ranks = self.patches == 0 || span.whole.wall_ms > EMPTY_RANK_PROOF_MS;
-        let is_used = |rank| uses_empty_ranks || !now.placement.partitions(rank).is_empty();
-        let ranks = now.placement.ranks().filter(|&rank| is_used(rank));
-        let ranks = ranks.map(|rank| (rank, now.placement.capacity(rank))).collect();
+        let (was_idle, has_work) = (&self.selection.idle, |it| !now.placement.partitions(it).is_empty());
+        let usable = |rank| match rank {
+            _ if choice.as_ref().map_or(was_idle, |it| &it.idle).contains(&rank) => 0.0,
+            _ if was_idle.contains(&rank) => RETURNING_SHARE,
+            _ => f64::from(uses_empty_ranks || has_work(rank)),
+        };
+        let ranks = now.placement.ranks().filter(|&rank| has_work(rank) || usable(rank) > 0.0);
+        let ranks = Ranks::from_iter(ranks.map(|rank| (rank, now.placement.capacity(rank))));
+        let usable = ranks.keys().copied().map(usable).collect();
+        let sickness = ranks.keys().copied().map(now.sickness).collect();
+        let (is_for_selection, round_trip_ms) = (*cause == Cause::Selection, now.round_trip_ms);
+        let restarts_max = if is_for_selection { RESTARTS_MAX } else { 1 };
         let (answers, window) = (std::mem::take(answers), span.recent.clone());
         let (results, receiver) = mpsc::channel();
         *plans = Some(receiver);
@@ -279,64 +367,103 @@ impl Balancer {
         self.planner = Arc::downgrade(&alive);
         Some(Advice::Plan(Planner {
             structure: now.structure.clone(),
-            sample: Sample { ranks, answers, window, round_trip_ms: now.round_trip_ms },
+            sample: Sample { ranks, answers, usable, sickness, window, round_trip_ms },
             is_scattered: now.placement.is_scattered(),
             may_change_style: now.is_style_free && !self.has_scattered,
             is_sudden: self.placed.history.has_turned_lopsided(self.placed.windows),
             is_patched: self.evened_ranks == Some(membership(now)),
-            may_start_again: self.patches == 0 && now.age_ms.is_some(),
+            may_start_again: self.patches < restarts_max && now.age_ms.is_some(),
+            is_for_selection,
             results,
             _alive: alive,
         }))
     }
 
-    /// Once the plans have come, advises the first that saves enough.
+    /// Once the plans have come, advises the first that saves enough, or keeps one for a pause.
     fn decide(&mut self, now: &Situation) -> Option<Advice> {
         let plans = self.placed.inquiry.as_ref()?.plans.as_ref()?.try_recv().ok()?;
         let inquiry = self.placed.inquiry.take()?;
-        let (gain, stall, mut plan) = plans.into_iter().find_map(|plan| {
-            self.appraise(&plan, &inquiry, now).map(|(gain, stall)| (gain, stall, plan))
-        })?;
-        let span = inquiry.span;
+        self.placed.for_pause = None;
+        let ((gain, stall), plan) =
+            plans.into_iter().find_map(|plan| Some((self.appraise(&plan, &inquiry, now)?, plan)))?;
+        let verdict = Verdict { plan, gain, stall, span: inquiry.span, choice: inquiry.choice };
+        if now.is_paused {
+            self.placed.for_pause = Some(verdict);
+            return None;
+        }
+        Some(self.carry_out(verdict, now))
+    }
+
+    fn carry_out(&mut self, verdict: Verdict, now: &Situation) -> Advice {
+        let Verdict { mut plan, gain, stall, span, choice } = verdict;
+        let cause = match &choice {
+            Some(it) => format!("{} workers on sick machines are to have no work", it.idle.len()),
+            None => format!("the busiest worker had {:.0}% more to do than the mean", span.excess * 100.0),
+        };
         let reason = format!(
-            "balancing: the busiest worker had {:.0}% more to do than the mean; {} moves{} should \
-             save {:.1}% of each iteration, for a stall of {:.0} ms",
-            span.excess * 100.0,
+            "balancing: {cause}; {} moves{} should save {:.1}% of each iteration, for a stall of {:.0} ms",
             plan.patch.moves.len(),
             plan.kind.purpose(),
             gain * 100.0,
             stall.ms,
         );
         self.patches += 1;
-        self.evened_ranks = (plan.kind != Kind::Relieve).then(|| membership(now));
-        self.has_scattered |= plan.kind == Kind::Scatter;
-        self.proof_iterations = (2.0 * self.proof_iterations).max(PROOF_ITERATIONS);
-        self.transfers.on_patch(plan.transfer_bytes, now);
-        self.retreat.take_if(|_| self.trial.is_none());
-        self.retreat.get_or_insert_with(|| Retreat::new(span.recent.clone(), now)).on_patch(&plan);
+        self.transfers.on_patch(stall.bytes, now);
         let patch = std::mem::take(&mut plan.patch);
-        self.trial = Some(Trial { plan, before: span, stall_ms: stall.ms });
-        Some(Advice::Rearrange { plan: patch, restarts: stall.restarts, reason })
+        if let Some(choice) = choice {
+            (self.trial, self.retreat, self.evened_ranks) = (None, None, None);
+            self.selection.idle.clone_from(&choice.idle);
+            self.selection.unjudged = Some(choice);
+        } else {
+            self.evened_ranks = (plan.kind != Kind::Relieve).then(|| membership(now));
+            self.has_scattered |= plan.kind == Kind::Scatter;
+            self.proof_iterations = (2.0 * self.proof_iterations).max(PROOF_ITERATIONS);
+            self.retreat.take_if(|_| self.trial.is_none());
+            let retreat = self.retreat.get_or_insert_with(|| Retreat::new(span.recent.clone(), now));
+            retreat.on_patch(&patch, &plan.reversal);
+            self.trial = Some(Trial { plan, before: span, stall_ms: stall.ms });
+        }
+        Advice::Rearrange { plan: patch, restarts: stall.restarts, reason }
     }
 
     /// The share of each iteration that `plan` should save, and its stall, if it is worth making.
     fn appraise(&self, plan: &Plan, inquiry: &Inquiry, now: &Situation) -> Option<(f64, Stall)> {
-        let Inquiry { span, cause, .. } = inquiry;
+        let (Inquiry { span, cause, choice, .. }, window) = (inquiry, &inquiry.span.recent);
         // While loads waver, some rank will still be slow at each moment, unless scattering ends that.
         let noise = if plan.kind == Kind::Scatter { 0.0 } else { span.noise };
-        let gain = span.gain(plan.before_ms, plan.after_ms * (1.0 + noise));
-        let stall = match plan.kind {
-            Kind::Afresh => Stall::of_restart(&span.recent, now)?,
-            _ => self.transfers.stall(plan.transfer_bytes, &span.recent, now),
+        let gain = match choice {
+            Some(it) => (window.iteration_ms() - it.forecast_ms.max(plan.after_ms)) / window.period_ms(),
+            None => span.gain(plan.before_ms, plan.after_ms * (1.0 + noise)),
         };
-        let lasts_ms = match cause {
+        let bytes = if now.is_paused { plan.received_bytes } else { plan.transfer_bytes };
+        let stall = match (plan.kind, self.transfers.stall(bytes, window, now)) {
+            (Kind::Afresh, _) if *cause != Cause::Selection => Stall::of_restart(window, now)?,
+            (Kind::Afresh, stall) => Some(stall).filter(|it| it.restarts)?,
+            (_, stall) => stall,
+        };
+        let seen_ms = now.time_ms - self.placed.since_ms;
+        let mut lasts_ms = match cause {
             Cause::Proven => self.lasts_ms(span),
             Cause::Lopsided if plan.kind == Kind::Relieve => {
                 self.lasts_ms(span).max(STRAGGLER_LASTS_MS)
             }
             Cause::Lopsided => return None,
+            Cause::Selection => PAUSE_LASTS_MS.max(PERSISTENCE * seen_ms),
         };
-        self.pays(gain, stall, lasts_ms, span, now).then_some((gain, stall))
+        if !now.is_paused && !stall.restarts {
+            // Sickness passes, and the next pause would make the same moves for less.
+            let is_sickness = self.selection.has_sick || *cause == Cause::Selection;
+            let sickness_ms = is_sickness.then_some(SICKNESS_LASTS_MS.max(seen_ms));
+            let pause = self.pause_gap_ms.zip(self.paused_ms);
+            let pause_ms = pause.map(|(gap_ms, at_ms)| gap_ms.max(now.time_ms - at_ms) / 2.0);
+            lasts_ms = sickness_ms.into_iter().chain(pause_ms).fold(lasts_ms, f64::min);
+        }
+        let pays = self.pays(gain, stall, lasts_ms, span, now);
+        if let Some(Choice { idle, forecast_ms, .. }) = choice {
+            let (step_ms, busiest_ms) = (window.iteration_ms(), plan.after_ms);
+            tracing::info!(?idle, step_ms, forecast_ms, busiest_ms, stall.ms, now.is_paused, pays, "balancing: a choice");
+        }
+        pays.then_some((gain, stall))
     }
 
     /// For how long the imbalance of `span` is expected to last.

@@ -3,6 +3,8 @@
 //!
 //! This moves little more than the excess itself. No partition moves twice, which bounds the work.
 
+use std::collections::BTreeSet;
+
 use crate::dataflow;
 use crate::model::{Load, Model};
 use crate::shares::Shares;
@@ -30,6 +32,11 @@ const SWAP_CANDIDATES: usize = 48;
 /// about a second. Later ones come from a shortlist, or the work would be quadratic in a share.
 const SCORINGS_MAX: usize = 1 << 23;
 
+/// A [rationed](Draft::rationed) rank may gain this share of the mean rank's bytes, or this many times
+/// its part of those that must move.
+const RATION_SHARE: f64 = 0.35;
+const RATION_SLACK: f64 = 1.3;
+
 /// What refining strives for.
 #[derive(Clone, Copy)]
 struct Aim {
@@ -48,6 +55,11 @@ pub(crate) struct Draft<'a> {
     loads: Vec<Load>,
     /// Each rank's time for its load.
     times_ms: Vec<f64>,
+    /// All the ranks by that time, and those that may receive by their room, the most first.
+    by_time: BTreeSet<(u64, usize)>,
+    by_room: BTreeSet<(i64, usize)>,
+    /// A rank that holds this many bytes is given no more.
+    rations: Vec<f64>,
     /// What is left of [`SCORINGS_MAX`].
     scorings_left: usize,
 }
@@ -68,10 +80,35 @@ impl<'a> Draft<'a> {
             let cut_links = model.tiles[tile].links.iter().map(cut).sum();
             model.add(&mut loads[rank], rank, tile, cut_links, 1.0);
         }
-        let time_ms = |(rank, load)| model.time_ms(rank, load, aim.caution);
-        let times_ms = loads.iter().enumerate().map(time_ms).collect();
-        let shares = Shares::new(model, owners);
-        Self { model, aim, shares, loads, times_ms, scorings_left: SCORINGS_MAX }
+        let (times_ms, rations) = (vec![0.0; loads.len()], vec![f64::MAX; loads.len()]);
+        let (shares, scorings_left) = (Shares::new(model, owners), SCORINGS_MAX);
+        let (by_time, by_room) = Default::default();
+        let mut draft = Self { model, aim, shares, loads, times_ms, by_time, by_room, rations, scorings_left };
+        draft.ranks().for_each(|rank| draft.retime(rank));
+        draft
+    }
+
+    /// Limits what each rank receives, since the job waits for the one that receives most.
+    pub fn rationed(mut self) -> Self {
+        let (used, emptied): (Vec<_>, Vec<_>) = self.ranks().partition(|&it| self.model.power(it) > 0.0);
+        let each = |ranks: &[usize]| ranks.iter().map(|&it| self.loads[it].bytes).sum::<f64>() / used.len() as f64;
+        let ration = (RATION_SHARE * each(&used)).max(RATION_SLACK * each(&emptied)).max(1.0);
+        used.iter().for_each(|&rank| self.rations[rank] = self.loads[rank].bytes + ration);
+        self
+    }
+
+    /// Brings a rank's time up to date with its load.
+    fn retime(&mut self, rank: usize) {
+        let power = self.model.power(rank);
+        let excess = |time_ms: f64| (1e6 * (time_ms - self.model.ideal_ms) * power) as i64;
+        let time_ms = self.time_for(rank, &self.loads[rank]).max(0.0);
+        let before_ms = std::mem::replace(&mut self.times_ms[rank], time_ms);
+        self.by_time.remove(&(before_ms.to_bits(), rank));
+        self.by_time.insert((time_ms.to_bits(), rank));
+        self.by_room.remove(&(excess(before_ms), rank));
+        if power > 0.0 && self.loads[rank].bytes < self.rations[rank] {
+            self.by_room.insert((excess(time_ms), rank));
+        }
     }
 
     /// The rank of each tile.
@@ -150,7 +187,7 @@ impl<'a> Draft<'a> {
     }
 
     fn busiest(&self) -> usize {
-        best(self.ranks(), |&rank| self.time_ms(rank)).unwrap_or(0)
+        self.by_time.last().map_or(0, |it| it.1)
     }
 
     /// The load of `rank` after some `changes`: tiles, each with 1 if it comes or -1 if it goes.
@@ -167,7 +204,7 @@ impl<'a> Draft<'a> {
     /// Whether `rank` would be within `limit_ms` and within its memory after these changes.
     fn has_room(&self, rank: usize, changes: &[(usize, f64)], limit_ms: f64) -> bool {
         let load = self.changed(rank, changes);
-        self.time_for(rank, &load) <= limit_ms && self.model.fits(rank, &load)
+        self.loads[rank].bytes < self.rations[rank] && self.time_for(rank, &load) <= limit_ms && self.model.fits(rank, &load)
     }
 
     /// Moves a group of tiles away from the rank `from`, or else swaps one if it `may_swap`.
@@ -194,13 +231,8 @@ impl<'a> Draft<'a> {
             let useful = room(rank).min(excess) + room(rank) / 100.0;
             ((-1e6 * useful.max(useful * preference)) as i64, rank)
         };
-        let distant =
-            self.ranks().filter(|rank| *rank != from && peers.binary_search(rank).is_err());
-        let mut ranks = Vec::from_iter(distant.map(|rank| ranked(rank, 1.0)));
-        if ranks.len() > DISTANT_RECEIVERS {
-            ranks.select_nth_unstable(DISTANT_RECEIVERS);
-            ranks.truncate(DISTANT_RECEIVERS);
-        }
+        let distant = self.by_room.iter().filter(|it| it.1 != from && peers.binary_search(&it.1).is_err());
+        let mut ranks = Vec::from_iter(distant.take(DISTANT_RECEIVERS).map(|it| ranked(it.1, 1.0)));
         ranks.extend(peers.iter().map(|&rank| ranked(rank, NEIGHBOUR_PREFERENCE)));
         ranks.sort_unstable();
         ranks.into_iter().map(|(_, rank)| rank).collect()
@@ -238,9 +270,8 @@ impl<'a> Draft<'a> {
         let from = self.owners()[tile];
         self.loads[from] = self.changed(from, &[(tile, -1.0)]);
         self.loads[to] = self.changed(to, &[(tile, 1.0)]);
-        for rank in [from, to] {
-            self.times_ms[rank] = self.time_for(rank, &self.loads[rank]);
-        }
+        self.retime(from);
+        self.retime(to);
         self.shares.shift(tile, to);
     }
 }

@@ -10,7 +10,6 @@ use stencil_placement::{Move, Rearrangement};
 use stencil_protocol::RankId;
 
 use crate::Situation;
-use crate::plan::Plan;
 use crate::trial::{NEW_PROBLEM, WATCHED_MIN_MS};
 use crate::window::{Span, Window};
 
@@ -50,9 +49,9 @@ impl Retreat {
         }
     }
 
-    pub fn on_patch(&mut self, plan: &Plan) {
-        self.receivers.extend(plan.patch.moves.iter().map(|it| it.to));
-        for back in &plan.reversal.moves {
+    pub fn on_patch(&mut self, patch: &Rearrangement, reversal: &Rearrangement) {
+        self.receivers.extend(patch.moves.iter().map(|it| it.to));
+        for back in &reversal.moves {
             self.homes.entry(back.partition).or_insert(back.to);
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use stencil_model::Structure;
 use stencil_placement::Placement;
-use stencil_protocol::Position;
+use stencil_protocol::{Position, RankId};
 
 /// What the leader knows of a job at one moment.
 #[derive(Clone, Copy)]
@@ -27,10 +27,14 @@ pub struct Situation<'a> {
     pub is_steady: bool,
     /// Whether a checkpoint is being written.
     pub is_saving: bool,
+    /// Whether the job stands still until that is acknowledged.
+    pub is_paused: bool,
     /// For how long the job has run, set-up included, if it could still be run again from its start.
     pub age_ms: Option<f64>,
     /// The least round trip between two typical machines of the job.
     pub round_trip_ms: f64,
+    /// The share of the time, from 0 to below 1, that a rank's machine is expected to lose under load.
+    pub sickness: &'a dyn Fn(RankId) -> f64,
     /// Whether the job has left it to Stencil to choose between compact and scattered regions.
     pub is_style_free: bool,
 }

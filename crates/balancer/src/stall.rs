@@ -21,6 +21,8 @@ const RESTART_ADVANTAGE_MIN: f64 = 1.5;
 #[derive(Clone, Copy)]
 pub(crate) struct Stall {
     pub ms: f64,
+    /// The bytes by which that was priced.
+    pub bytes: f64,
     /// Whether the job starts again, so that no state is sent.
     pub restarts: bool,
 }
@@ -30,7 +32,7 @@ impl Stall {
     /// more than the job has run if its iterations have slowed, as they do on a slow network.
     pub fn of_restart(recent: &Window, now: &Situation) -> Option<Self> {
         let replay_ms = now.iterations as f64 * recent.iteration_ms();
-        now.age_ms.map(|age_ms| Self { ms: age_ms.max(replay_ms), restarts: true })
+        now.age_ms.map(|age_ms| Self { ms: age_ms.max(replay_ms), bytes: 0.0, restarts: true })
     }
 }
 
@@ -64,7 +66,7 @@ impl Transfers {
         let ms = bytes * ms_per_byte + recent.iteration_ms() / 2.0;
         let is_quicker =
             |it: &Stall| ms > RESTART_TRANSFER_MS_MIN.max(RESTART_ADVANTAGE_MIN * it.ms);
-        Stall::of_restart(recent, now).filter(is_quicker).unwrap_or(Stall { ms, restarts: false })
+        Stall::of_restart(recent, now).filter(is_quicker).unwrap_or(Stall { ms, bytes, restarts: false })
     }
 
     /// Begins to time a patch that has just been advised.

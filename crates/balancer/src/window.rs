@@ -1,6 +1,6 @@
 //! Compares the ranks' task time over the same iterations, from their reports alone.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use stencil_protocol::worker::Report;
 use stencil_protocol::{Position, RankId};
@@ -167,6 +167,13 @@ impl History {
         })
     }
 
+    /// The latest windows that together last `wall_ms`, or all. Only its `recent` part is meant.
+    pub fn latest(&self, wall_ms: f64) -> Option<Span> {
+        let join = |it: Window, early: Window| if it.wall_ms < wall_ms { it.merged(&early) } else { it };
+        let latest = self.windows.iter().rev().cloned().reduce(join)?;
+        Some(Span::new(latest.clone(), latest.clone(), &latest, false))
+    }
+
     /// Adds a window, and returns the spans that it completes, the shortest first. Costs O(ranks)
     /// on average.
     pub fn add(&mut self, newest: &Window) -> Vec<Span> {
@@ -244,8 +251,9 @@ impl Watch {
         (self.opened, self.iterations_seen) = (None, iterations);
     }
 
-    /// Closes the current window if it is due, and opens the next. That costs O(ranks).
-    pub fn poll(&mut self, now: &Situation) -> Option<Window> {
+    /// Closes the current window if it is due, and opens the next. That costs O(ranks). The `idle`
+    /// ranks are left out.
+    pub fn poll(&mut self, now: &Situation, idle: &BTreeSet<RankId>) -> Option<Window> {
         let has_advanced = now.iterations > self.iterations_seen;
         self.iterations_seen = now.iterations;
         if !has_advanced || self.opened.is_some_and(|(at_ms, _)| now.time_ms < at_ms + WINDOW_MS) {
@@ -254,7 +262,7 @@ impl Watch {
         let opened = self.opened.replace((now.time_ms, now.iterations));
         let mut window = Window { ungranted_ms: f64::MAX, ..Window::default() };
         let mut all_cores = 0.0;
-        self.ranks.retain(|&rank, _| now.placement.contains(rank));
+        self.ranks.retain(|&rank, _| now.placement.contains(rank) && !idle.contains(&rank));
         for (&rank, marks) in &mut self.ranks {
             let last = marks.busy_us(now.committed);
             let first = std::mem::replace(&mut marks.at_opening_us, last);
@@ -272,7 +280,7 @@ impl Watch {
         window.wall_ms = now.time_ms - opened_ms;
         window.saving_ms = if now.is_saving { window.wall_ms } else { 0.0 };
         window.mean_ms /= all_cores;
-        (window.busy_ms.len() == now.placement.ranks().len() && window.mean_ms > 0.0)
-            .then_some(window)
+        let ranks = now.placement.ranks().filter(|rank| !idle.contains(rank));
+        (window.busy_ms.len() == ranks.count() && window.mean_ms > 0.0).then_some(window)
     }
 }

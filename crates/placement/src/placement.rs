@@ -9,6 +9,9 @@ use crate::owners::Owners;
 use crate::tree::Tree;
 use crate::{Arrival, Epoch, Move, RankId, Routes, SharePatch};
 
+/// The [fill](Rank::fill) of a rank that has been emptied on purpose. It is above any other.
+pub(crate) const EMPTIED_FILL: u64 = 1 << 32;
+
 /// What a worker offers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Capacity {
@@ -116,6 +119,12 @@ impl Placement {
         self.ranks.get(&rank).map_or(&NONE, |rank| &rank.partitions)
     }
 
+    /// Whether a measured plan has taken all that `rank` held. It is then the last to be given
+    /// partitions by any other plan, and is kept among the leaves of the reduction tree.
+    pub fn is_emptied(&self, rank: RankId) -> bool {
+        self.ranks.get(&rank).is_some_and(|it| it.partitions.is_empty() && it.fill >= EMPTIED_FILL)
+    }
+
     /// What `rank` offers. Panics if it is not in the job.
     pub fn capacity(&self, rank: RankId) -> Capacity {
         self.ranks[&rank].capacity
@@ -205,6 +214,13 @@ impl Placement {
             self.by_level.remove(&(rank.capacity.level(fill + 1), id));
             self.by_level.insert((rank.capacity.level(rank.fill + 1), id));
         }
+    }
+
+    /// Keeps emptied ranks from relaying reductions, and notes whose branches changed.
+    pub(crate) fn demote_emptied(&mut self, branches: &mut BTreeSet<RankId>) {
+        let mut tree = std::mem::take(&mut self.tree);
+        tree.demote(|rank| self.is_emptied(rank), branches);
+        self.tree = tree;
     }
 
     /// Adds a rank with no partitions, and notes whose branches changed.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use stencil_model::{PartitionId, Structure};
 
+use crate::placement::EMPTIED_FILL;
 use crate::{Move, Patches, Placement, PlacementError, RankId, Ranks, Reroute};
 
 /// Everything that one patch does to a placement.
@@ -56,9 +57,15 @@ impl Placement {
             patch.reroutes.dedup();
             if plan.measured && !(patch.arrivals.is_empty() && patch.departures.is_empty()) {
                 self.count_as_fair(rank);
+                if self.partitions(rank).is_empty() {
+                    self.update(rank, |entry| entry.fill = EMPTIED_FILL);
+                }
             }
         }
         plan.leave.iter().for_each(|&rank| self.dismiss(rank, &mut branches));
+        if plan.measured || !plan.leave.is_empty() {
+            self.demote_emptied(&mut branches);
+        }
         for rank in branches {
             patches.entry(rank).or_default().branch = Some(self.tree.branch(rank));
         }

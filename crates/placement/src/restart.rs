@@ -53,6 +53,7 @@ impl Placement {
         let orphans = structure.partitions().iter().filter(|p| self.owner(**p).is_none());
         self.place(structure, &orphans.copied().collect());
         self.fit_memories(structure);
+        self.demote_emptied(&mut branches);
         Ok(self.seal(self.shares(structure)))
     }
 }

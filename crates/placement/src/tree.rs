@@ -45,6 +45,20 @@ impl Tree {
         }
     }
 
+    /// Exchanges each inner rank that `is_idle` with a leaf that is not, and notes whose branches changed.
+    pub fn demote(&mut self, is_idle: impl Fn(RankId) -> bool, changed: &mut BTreeSet<RankId>) {
+        let inner = self.heap.len().saturating_sub(1).div_ceil(FAN_OUT);
+        let idle = (0..inner).filter(|&slot| is_idle(self.heap[slot]));
+        let busy = (inner..self.heap.len()).filter(|&slot| !is_idle(self.heap[slot]));
+        for (one, other) in Vec::from_iter(idle.zip(busy)) {
+            self.heap.swap(one, other);
+            for slot in [one, other] {
+                self.slots.insert(self.heap[slot], slot);
+                changed.extend(self.children(slot).chain(self.parent(slot)).chain([self.heap[slot]]));
+            }
+        }
+    }
+
     fn parent(&self, slot: usize) -> Option<RankId> {
         slot.checked_sub(1).map(|before| self.heap[before / FAN_OUT])
     }

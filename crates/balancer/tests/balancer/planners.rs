@@ -67,6 +67,8 @@ impl Ring {
             round_trip_ms: 0.0,
             age_ms: None,
             is_saving: false,
+            is_paused: false,
+            sickness: &|_| 0.0,
         })
     }
 

@@ -63,6 +63,12 @@ pub struct Run {
     pub placement: Placement,
     pub balancer: Balancer,
     pub is_balanced: bool,
+    /// Whether the balancer is told how sick the machines are.
+    pub knows_sickness: bool,
+    /// When the job pauses next, or has paused.
+    pause_ms: f64,
+    /// Whether the latest patch takes its partitions from the stores, at no cost to their old owners.
+    is_from_stores: bool,
     pub now_ms: f64,
     pub committed: u64,
     /// The time in seconds, the number of moves and the reason of each patch.
@@ -121,6 +127,9 @@ impl Run {
             events: [Reverse((0, Event::Tick))].into(),
             balancer: Balancer::default(),
             is_balanced: true,
+            knows_sickness: true,
+            pause_ms: if world.pause_s > 0.0 { 60e3 } else { f64::MAX },
+            is_from_stores: false,
             now_ms: 0.0,
             committed: 0,
             patches: Vec::new(),
@@ -235,6 +244,11 @@ impl Run {
             (partition.worker, partition.runs) = (to, [0; STAGES]);
             let transfer_ms = self.world.partition_bytes as f64 / self.world.transfer_bytes_per_ms;
             let ends_ms = [(from, 0), (to, 1)].map(|(worker, way)| {
+                if way == 0 && self.is_from_stores {
+                    return 0.0;
+                }
+                let left = 1.0 - self.world.sickness(worker, self.now_ms / 1e3);
+                let transfer_ms = transfer_ms / (left * left);
                 let first = worker - worker % self.world.workers_per_machine as usize;
                 let until_ms = &mut self.workers[first].transferring_until_ms[way];
                 *until_ms = until_ms.max(self.now_ms) + transfer_ms;
@@ -303,7 +317,11 @@ impl Run {
             }
             sending_ms += halo_ms + self.world.hidden_link_ms;
             let draw = chance(&[self.world.seed, 22, worker as u64, (self.now_ms / 5.0) as u64]);
-            self.at(self.now_ms + self.world.delay_ms(draw), Event::Halo(other, step));
+            // A halo is later by the sicker of its machines, and may find the receiver's CPU away.
+            let sickness = [worker, peer].map(|it| self.world.sickness(it, self.now_ms / 1e3));
+            let is_away = chance(&[self.world.seed, 26, peer as u64, (self.now_ms / STALL_MS) as u64]) < sickness[1];
+            let delay_ms = self.world.delay_ms(draw) * (1.0 + 5.0 * sickness[0].max(sickness[1]));
+            self.at(self.now_ms + delay_ms + f64::from(is_away) * STALL_MS, Event::Halo(other, step));
         }
         self.at(self.now_ms + sending_ms, Event::CoreFree(worker));
         self.offer(p);
@@ -316,12 +334,17 @@ impl Run {
                 self.commit(step / STAGES as u64);
                 let is_short = self.is_balanced && self.balancer.expects_patch();
                 self.grant = self.world.grants[usize::from(!is_short)];
-                self.granted =
-                    self.granted.max(self.committed + self.world.grants_ahead * self.grant);
+                self.extend_grants();
             }
             if ends_grant || self.world.has_barriers {
                 self.offer_all();
             }
+        }
+    }
+
+    fn extend_grants(&mut self) {
+        if self.now_ms < self.pause_ms {
+            self.granted = self.granted.max(self.committed + self.world.grants_ahead * self.grant);
         }
     }
 
@@ -361,6 +384,26 @@ impl Run {
 
     fn on_tick(&mut self) {
         self.at(self.now_ms + TICK_MS, Event::Tick);
+        let ends_pause = self.now_ms - self.world.pause_s * 1e3 >= self.pause_ms;
+        if self.is_balanced {
+            self.balance(ends_pause);
+        }
+        if ends_pause {
+            self.pause_ms = self.now_ms + 60e3;
+            self.extend_grants();
+            self.offer_all();
+        }
+    }
+
+    fn balance(&mut self, ends_pause: bool) {
+        // This stands in for the leader's account: a mean over the last half minute.
+        let sickness = |rank: RankId| {
+            let seconds = (3..=(self.now_ms / 1e3) as u32).rev().take(30);
+            let seen = Vec::from_iter(seconds.map(|s| self.world.reported_sickness(rank.index(), s.into())));
+            f64::from(self.knows_sickness) * seen.iter().sum::<f64>() / seen.len().max(1) as f64
+        };
+        let is_paused = self.now_ms >= self.pause_ms;
+        let may_start_again = self.world.may_start_again && (self.world.pause_s == 0.0 || self.now_ms < 60e3);
         let now = Situation {
             time_ms: self.now_ms,
             structure: &self.structure,
@@ -372,13 +415,13 @@ impl Run {
             is_steady: true,
             is_style_free: true,
             round_trip_ms: if self.world.is_remote { 1.3 } else { 0.02 },
-            age_ms: Some(self.now_ms + RESTART_MS).filter(|_| self.world.may_start_again),
-            is_saving: self.world.is_saving(self.now_ms / 1e3),
+            age_ms: Some(self.now_ms + RESTART_MS).filter(|_| may_start_again),
+            is_saving: is_paused || self.world.is_saving(self.now_ms / 1e3),
+            is_paused,
+            sickness: &sickness,
         };
-        if !self.is_balanced {
-            return;
-        }
-        match self.balancer.poll(&now) {
+        let poll = if ends_pause { Balancer::on_end_of_pause } else { Balancer::poll };
+        match poll(&mut self.balancer, &now) {
             None => {}
             Some(Advice::Sample) => {
                 for rank in self.placement.ranks() {
@@ -390,7 +433,8 @@ impl Run {
             Some(Advice::Plan(planner)) => planner.run(),
             Some(Advice::Rearrange { plan, restarts, reason }) => {
                 self.placement.rearrange(&self.world.structure, &plan).unwrap();
-                self.patched = self.granted;
+                assert_eq!(is_paused, ends_pause, "a patch would delay the checkpoint");
+                (self.patched, self.is_from_stores) = (self.granted, ends_pause);
                 self.patches.push((self.now_ms / 1e3, plan.moves.len(), reason));
                 if restarts {
                     self.start_again();

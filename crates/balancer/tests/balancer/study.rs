@@ -27,6 +27,7 @@ fn study() {
                     world.iterations = numbers("ITERATIONS", "2000")[0];
                     let mut run = Run::new(world);
                     run.is_balanced = heuristic != "balancer";
+                    run.knows_sickness = heuristic != "sickness";
                     let end = run.world.iterations;
                     let efficiency = run.until(end / 2).efficiency_until(end);
                     let counts = [run.patches.len(), run.moves(), run.surveyed].map(|n| n as f64);

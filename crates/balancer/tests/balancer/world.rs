@@ -6,6 +6,9 @@ use std::f64::consts::TAU;
 use stencil_model::*;
 
 pub const STAGES: usize = 4;
+/// The percentage of its CPU that each of 32 shared machines lost under the ocean, in each 2 s.
+/// Each row begins with the rate of its link.
+const RECORDED: &str = include_str!("../../../../bench/board/standins/machines.txt");
 
 /// The time in milliseconds of a partition's task, given the partition, iteration and stage.
 pub type Work = Box<dyn Fn(usize, u64, usize) -> f64>;
@@ -45,6 +48,12 @@ pub struct World {
     pub transfer_bytes_per_ms: f64,
     /// For how many seconds in each minute a checkpoint is being written.
     pub saving_s: f64,
+    /// For how many seconds the job pauses for a checkpoint, after each minute of work.
+    pub pause_s: f64,
+    /// The share of its time that a worker loses at a given second. Its halos are late too.
+    pub sick: Box<dyn Fn(usize, f64) -> f64>,
+    /// The workers that seem to lose this share, but do not.
+    pub false_sickness: Vec<(usize, f64)>,
     /// What a cut link costs that the round trip does not show, and the size of the halos that a
     /// partition reports, which may or may not explain that.
     pub hidden_link_ms: f64,
@@ -112,6 +121,9 @@ impl World {
             slowness_away: 1.0,
             is_shared: false,
             saving_s: 0.0,
+            pause_s: 0.0,
+            sick: Box::new(|_, _| 0.0),
+            false_sickness: Vec::new(),
             hidden_link_ms: 0.0,
             exchange_bytes: 0,
         };
@@ -213,6 +225,19 @@ impl World {
             "shared" => {
                 (self.is_shared, self.is_remote) = (true, true);
                 (self.partition_bytes, self.saving_s) = (16 << 20, 5.0);
+            }
+            "pausing" => {
+                (self.partition_bytes, self.pause_s, self.is_remote) = (119 << 20, 27.0, true);
+                (self.transfer_bytes_per_ms, self.exchange_bytes) = (245e3, 28 << 10);
+            }
+            "recorded" => {
+                let rows = Vec::from_iter(RECORDED.lines().filter(|it| !it.starts_with('#')).map(|row| {
+                    Vec::from_iter(row.split(' ').skip(1).map(|it| it.parse::<f64>().unwrap() / 100.0))
+                }));
+                self.sick = Box::new(move |worker, seconds| {
+                    let row = &rows[(worker + 5 * seed as usize) % rows.len()];
+                    row[(seconds as usize / 2 + 40 * (seed as usize + worker / rows.len())) % row.len()]
+                });
             }
             "remote" => self.is_remote = true,
             "small" => self.cores = 4,
@@ -327,7 +352,17 @@ impl World {
         let steal = if is_in_episode { 0.1 + 0.35 * draw(11, 25.0) } else { 0.02 };
         let steal = if self.is_shared { steal } else { 0.0 };
         let saving = if self.is_saving(seconds) { 0.05 + 0.25 * draw(12, 60.0) } else { 0.0 };
-        (steal + saving, steal * (0.8 + 0.4 * draw(13, 0.3)) + saving / 2.0)
+        (steal + saving + self.sickness(worker, seconds), steal * (0.8 + 0.4 * draw(13, 0.3)) + saving / 2.0)
+    }
+
+    pub fn sickness(&self, worker: usize, seconds: f64) -> f64 {
+        (self.sick)(worker, seconds)
+    }
+
+    /// What the leader is told of that, and of stolen time.
+    pub fn reported_sickness(&self, worker: usize, seconds: f64) -> f64 {
+        let wrong = self.false_sickness.iter().find(|it| it.0 == worker);
+        wrong.map_or(self.stolen(worker, seconds).0, |it| it.1)
     }
 
     pub fn is_saving(&self, seconds: f64) -> bool {

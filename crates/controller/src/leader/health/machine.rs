@@ -29,6 +29,8 @@ pub struct MachineRecord {
     pub link_trips: LinkTrips,
     /// Its least round trip of late, to the leader or to its peers, if that is far above a typical machine's.
     pub distant_ms: Option<u64>,
+    /// Whether that round trip is above a typical machine's by enough to explain waits for it.
+    pub is_late: bool,
     /// Whether this leader has quarantined it for its links.
     pub is_cut_off: bool,
     /// Whether it has made way for the other end of its broken link, to which it can hand nothing over.

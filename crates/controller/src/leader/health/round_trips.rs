@@ -15,6 +15,8 @@ use crate::state::Job;
 
 /// A machine is distant if its round trips all take this much longer than a typical machine's.
 pub const DISTANT_MS: u64 = 100;
+/// It is late if they take this much longer.
+const LATE_MS: u64 = 4;
 /// Round trips are timed only while a job waits for this share of its time, or a machine is quarantined.
 const TIMED_SHARE_MIN: f64 = 0.25;
 
@@ -67,6 +69,11 @@ impl Health {
         self.machines.get(machine).is_some_and(|it| it.distant_ms.is_some())
     }
 
+    /// Whether they are long enough to explain waits for it.
+    pub fn is_late(&self, machine: &MachineName) -> bool {
+        self.machines.get(machine).is_some_and(|it| it.is_late)
+    }
+
     /// Judges the round trips so far, and starts the next if they matter.
     pub(super) fn review_round_trips(&mut self, review: Review, out: &mut Output) {
         let Review { state, registry, needs, now, .. } = review;
@@ -78,14 +85,18 @@ impl Health {
             !waiting.is_empty() || state.excluded.keys().any(|name| state.is_quarantined(name));
 
         let records = self.machines.values_mut();
-        let from_leader =
-            far_above_typical(records.map(|it| it.round_trips.review(window_ms, now.ms)));
-        let records = self.machines.values_mut();
-        let from_peers =
-            far_above_typical(records.map(|it| it.link_trips.review(window_ms, now.ms)));
-        let distances = from_leader.into_iter().zip(from_peers).map(|(one, other)| one.or(other));
-        for ((machine, record), distant_ms) in self.machines.iter_mut().zip(distances) {
+        let (from_leader, from_peers): (Vec<_>, Vec<_>) = records
+            .map(|it| (it.round_trips.review(window_ms, now.ms), it.link_trips.review(window_ms, now.ms)))
+            .unzip();
+        let beyond = |margin_ms| {
+            let both = above_typical(&from_leader, margin_ms).zip(above_typical(&from_peers, margin_ms));
+            both.map(|(one, other)| one.or(other))
+        };
+        let distances = beyond(DISTANT_MS).zip(beyond(LATE_MS));
+        for ((machine, record), (distant_ms, late_ms)) in self.machines.iter_mut().zip(distances) {
             record.distant_ms = distant_ms;
+            // The last finding stands while nothing is timed.
+            record.is_late = late_ms.is_some() || (record.is_late && !is_timing);
             let is_held_up = |job: &Job| job.allocation.has_ranks_on(machine);
             if record.distant_ms.is_some()
                 && let Some(share) =
@@ -121,13 +132,12 @@ impl Health {
     }
 }
 
-/// Keeps those of the machines' least round trips that are far above the median.
-fn far_above_typical(least: impl Iterator<Item = Option<u64>>) -> Vec<Option<u64>> {
-    let least = Vec::from_iter(least);
+/// Keeps those of the machines' least round trips that are above the median by at least `margin_ms`.
+fn above_typical(least: &[Option<u64>], margin_ms: u64) -> impl Iterator<Item = Option<u64>> {
     let mut known: Vec<_> = least.iter().flatten().copied().collect();
     known.sort_unstable();
     let typical_ms = known.get(known.len().saturating_sub(1) / 2).copied().unwrap_or(0);
     // Long round trips vary more, and fewer of them fit in a window.
-    let margin_ms = DISTANT_MS.max(typical_ms / 2);
-    least.into_iter().map(|it| it.filter(|&ms| ms >= typical_ms + margin_ms)).collect()
+    let margin_ms = margin_ms.max(typical_ms / 2);
+    least.iter().map(move |it| it.filter(|&ms| ms >= typical_ms + margin_ms))
 }

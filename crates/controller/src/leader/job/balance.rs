@@ -1,21 +1,26 @@
 //! Tells the balancer how a job stands, and carries out its advice.
 
-use stencil_balancer::{Advice, Situation};
+use stencil_balancer::{Advice, Balancer, Situation};
+use stencil_protocol::RankId;
 use stencil_protocol::client::PlacementStyle;
 use stencil_protocol::worker::ToWorker;
 
 use crate::Action;
 use crate::leader::coordinator::JobCoordinator;
+use crate::leader::health::Health;
 use crate::leader::{Clock, Output};
 use crate::state::{AttemptOp, Job, PlannedPatch};
 
 /// Polls the job's balancer once. It may ask for the partitions' costs, for a plan to be made on
-/// another thread, or for a patch to be logged.
-pub fn review(led: &mut JobCoordinator, job: &Job, now: Clock, out: &mut Output) {
+/// another thread, or for a patch to be logged. If the leader `is_acknowledging` a paused checkpoint
+/// in this turn, that patch stands directly behind the checkpoint.
+pub fn review(led: &mut JobCoordinator, job: &Job, health: &Health, is_acknowledging: bool, now: Clock, out: &mut Output) {
     let (run, iterations) = (&job.run, job.run.committed_mark.iteration.0);
     // More loops may follow the driver's present one, unless it has declared the job's length.
     let loop_end = led.driver.expected_iterations().map(|end| end.0.max(2 * iterations));
     let end = job.spec.iterations.map(|end| end.0).or(loop_end);
+    let machine = |rank: RankId| job.allocation.get(rank).map(|it| &it.info.name.machine);
+    let sickness = |rank| machine(rank).map_or(0.0, |it| led.accountant.sickness(it, health.is_late(it)));
     let situation = Situation {
         time_ms: now.us as f64 / 1e3,
         structure: &run.structure,
@@ -26,11 +31,14 @@ pub fn review(led: &mut JobCoordinator, job: &Job, now: Clock, out: &mut Output)
         iterations_left: end.map(|end| end.saturating_sub(iterations)),
         is_steady: led.ranks.is_steady(job, out),
         is_saving: job.checkpoints.pending.is_some(),
+        is_paused: false,
+        sickness: &sickness,
         age_ms: job.is_unsaved().then(|| now.wall_ms.saturating_sub(run.placed_ms) as f64),
         round_trip_ms: f64::from(job.round_trip_us) / 1e3,
         is_style_free: job.spec.placement == PlacementStyle::Auto,
     };
-    match led.balancer.poll(&situation) {
+    let poll = if is_acknowledging { Balancer::on_end_of_pause } else { Balancer::poll };
+    match poll(&mut led.balancer, &situation) {
         None => {}
         Some(Advice::Sample) => {
             for rank in job.placement.ranks() {

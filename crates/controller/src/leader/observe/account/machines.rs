@@ -12,6 +12,7 @@ use stencil_protocol::MachineName;
 use stencil_protocol::account::{MachineAccount, SERIES_SECONDS, Usage};
 
 use super::blame::{Waiter, trace};
+use super::sickness::Sickness;
 
 /// A machine remembers this many of those that it has waited for longest, and an account names fewer.
 const AWAITED_KEPT: usize = 16;
@@ -37,6 +38,7 @@ pub struct Machine {
     pub stepping: Usage,
     /// As of its latest sample.
     pub partitions: u64,
+    pub sickness: Sickness,
     /// The seconds that are over, by their numbers.
     series: VecDeque<(u64, Usage)>,
     pub waited_for: Waits,
@@ -76,14 +78,20 @@ impl Machines {
     }
 
     /// Ends the second that is being counted, unless it is `second` or a later one.
-    pub fn advance_to(&mut self, second: u64, is_stepping: bool) {
+    pub fn advance_to(&mut self, second: u64, is_stepping: bool, is_saving: bool) {
         if second <= self.second {
             return;
         }
         let caused = trace(&self.take_waits());
+        let held_us: u64 = self.all.values().map(|it| it.open.held_us).sum();
         for (machine, caused_us) in self.all.values_mut().zip(caused) {
             let usage = Usage { caused_us: caused_us as u64, ..take(&mut machine.open) };
             machine.total += usage;
+            let has_work = machine.partitions > 0;
+            let caused = (is_stepping && has_work).then(|| caused_us / held_us as f64);
+            if usage.held_us > 0 {
+                machine.sickness.add(usage.share(usage.stolen_us), has_work || is_saving, caused);
+            }
             machine.stepping += if is_stepping { usage } else { Usage::default() };
             machine.series.extend((usage != Usage::default()).then_some((self.second, usage)));
             while machine.series.pop_front_if(|it| it.0 + SERIES_SECONDS < second).is_some() {}

@@ -5,6 +5,7 @@
 mod blame;
 mod machines;
 mod phase;
+mod sickness;
 #[cfg(test)]
 mod tests;
 
@@ -87,6 +88,12 @@ impl Accountant {
         save.into_iter().for_each(|save| save.on_finished(machine, bytes, now_us));
     }
 
+    /// The share of the time that a machine is expected to lose under load. It `is_late` if its round
+    /// trips are longer than others'.
+    pub fn sickness(&self, machine: &MachineName, is_late: bool) -> f64 {
+        self.machines.all().get(machine).map_or(0.0, |it| it.sickness.estimate(is_late))
+    }
+
     fn time(&self, now: Clock) -> u64 {
         now.us - self.began.map_or(now.us, |began| began.0)
     }
@@ -108,7 +115,8 @@ impl Accountant {
         }
         // The last second of a job ends with it.
         let second = self.now_us / SECOND_US + u64::from(attempt.is_none());
-        self.machines.advance_to(second, self.now_us >= self.stepping_from_us);
+        let is_saving = is_open(PhaseKind::Save);
+        self.machines.advance_to(second, self.now_us >= self.stepping_from_us, is_saving);
         if attempt != before {
             (self.finished, self.owed_since_us) = (run.committed, None);
             self.iteration = run.committed_mark.iteration.0;

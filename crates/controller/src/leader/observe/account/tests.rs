@@ -25,7 +25,7 @@ fn run(count: usize, seconds: u64, does: impl Fn(usize) -> (Usage, Vec<usize>)) 
             let awaited = awaited.into_iter().map(|it| (name(it), each_us));
             machines.add(&name(machine), 20, usage, awaited.collect());
         }
-        machines.advance_to(second, true);
+        machines.advance_to(second, true, false);
     }
     machines
 }
