@@ -49,8 +49,10 @@ const EMPTY_RANK_PROOF_MS: f64 = 60e3;
 const STRAGGLER_LASTS_MS: f64 = 10e3;
 /// A machine is expected to stay sick or well for at least this long.
 const SICKNESS_LASTS_MS: f64 = 30e3;
-/// What a pause or a new start gains is expected to last at least this long.
-const PAUSE_LASTS_MS: f64 = 120e3;
+/// What a pause gains is expected to last at least this long. The first choice finds the machines that
+/// are sick for a whole run, so a new start gains for longer.
+const PAUSE_LASTS_MS: f64 = 60e3;
+const RESTART_LASTS_MS: f64 = 120e3;
 /// The choice of ranks is reviewed this often, and when the job pauses. It needs this much time
 /// under the present placement, and goes by at least the second figure once it has that.
 const SELECTION_INTERVAL_MS: f64 = 2e3;
@@ -197,11 +199,16 @@ impl Balancer {
     /// structure, so an edit of the graph then has to copy that.
     pub fn poll(&mut self, now: &Situation) -> Option<Advice> {
         self.transfers.poll(now);
-        self.paused_ms.get_or_insert(now.time_ms);
+        if self.paused_ms.is_none() {
+            // An earlier leader may have left ranks without work.
+            self.selection.idle.extend(now.placement.ranks().filter(|&it| now.placement.is_emptied(it)));
+            self.paused_ms = Some(now.time_ms);
+        }
         let has_moved = now.placed_at != self.placed.iteration;
         if has_moved || now.iterations <= now.placed_at || !now.is_steady {
             self.placed = Placed { iteration: now.placed_at, since_ms: now.time_ms, ..Placed::default() };
             self.watch.interrupt(now.iterations);
+            self.selection.follow(now);
             return None;
         }
         self.placed.is_settled |= self.placed.windows == 0 && now.iterations > now.placed_at + 4;
@@ -234,10 +241,6 @@ impl Balancer {
         }
         let span = self.placed.history.latest(SELECTION_WINDOW_MS[1])?;
         self.placed.reviewed = (now.time_ms, now.is_paused);
-        if self.patches == 0 {
-            // An earlier leader may have left some.
-            self.selection.idle.extend(now.placement.ranks().filter(|&it| now.placement.is_emptied(it)));
-        }
         let span = Some(span).filter(|it| it.recent.wall_ms > SELECTION_WINDOW_MS[0])?;
         let choice = self.selection.review(&span, now);
         let is_wanted = choice.is_some() || now.is_paused && span.excess > EVEN_PEAK - 1.0;
@@ -412,7 +415,7 @@ impl Balancer {
         let patch = std::mem::take(&mut plan.patch);
         if let Some(choice) = choice {
             (self.trial, self.retreat, self.evened_ranks) = (None, None, None);
-            self.selection.idle.clone_from(&choice.idle);
+            self.selection.idle.extend(&choice.idle);
             self.selection.unjudged = Some(choice);
         } else {
             self.evened_ranks = (plan.kind != Kind::Relieve).then(|| membership(now));
@@ -448,7 +451,8 @@ impl Balancer {
                 self.lasts_ms(span).max(STRAGGLER_LASTS_MS)
             }
             Cause::Lopsided => return None,
-            Cause::Selection => PAUSE_LASTS_MS.max(PERSISTENCE * seen_ms),
+            Cause::Selection if stall.restarts => RESTART_LASTS_MS,
+            Cause::Selection => PAUSE_LASTS_MS.max(seen_ms),
         };
         if !now.is_paused && !stall.restarts {
             // Sickness passes, and the next pause would make the same moves for less.

@@ -36,6 +36,9 @@ const SCORINGS_MAX: usize = 1 << 23;
 /// its part of those that must move.
 const RATION_SHARE: f64 = 0.35;
 const RATION_SLACK: f64 = 1.3;
+/// A job from which sick machines are taken mostly waits. So it gains more from whole regions than from
+/// even loads, and a rank may stay above the ideal time by this share.
+const EMPTYING_SLACK: f64 = 0.25;
 
 /// What refining strives for.
 #[derive(Clone, Copy)]
@@ -60,6 +63,8 @@ pub(crate) struct Draft<'a> {
     by_room: BTreeSet<(i64, usize)>,
     /// A rank that holds this many bytes is given no more.
     rations: Vec<f64>,
+    /// A further share by which a rank may stay above the ideal time.
+    slack: f64,
     /// What is left of [`SCORINGS_MAX`].
     scorings_left: usize,
 }
@@ -83,7 +88,7 @@ impl<'a> Draft<'a> {
         let (times_ms, rations) = (vec![0.0; loads.len()], vec![f64::MAX; loads.len()]);
         let (shares, scorings_left) = (Shares::new(model, owners), SCORINGS_MAX);
         let (by_time, by_room) = Default::default();
-        let mut draft = Self { model, aim, shares, loads, times_ms, by_time, by_room, rations, scorings_left };
+        let mut draft = Self { model, aim, shares, loads, times_ms, by_time, by_room, rations, slack: 0.0, scorings_left };
         draft.ranks().for_each(|rank| draft.retime(rank));
         draft
     }
@@ -93,6 +98,7 @@ impl<'a> Draft<'a> {
         let (used, emptied): (Vec<_>, Vec<_>) = self.ranks().partition(|&it| self.model.power(it) > 0.0);
         let each = |ranks: &[usize]| ranks.iter().map(|&it| self.loads[it].bytes).sum::<f64>() / used.len() as f64;
         let ration = (RATION_SHARE * each(&used)).max(RATION_SLACK * each(&emptied)).max(1.0);
+        self.slack = if emptied.is_empty() { 0.0 } else { EMPTYING_SLACK };
         used.iter().for_each(|&rank| self.rations[rank] = self.loads[rank].bytes + ration);
         self
     }
@@ -171,7 +177,7 @@ impl<'a> Draft<'a> {
     fn target_ms(&self) -> f64 {
         let work_ms = self.ranks().map(|rank| self.model.work_ms(rank, &self.loads[rank]));
         let even_ms = work_ms.sum::<f64>() / self.model.total_power();
-        even_ms.max(self.model.ideal_ms) * (1.0 + self.aim.tolerance)
+        even_ms.max(self.model.ideal_ms) * (1.0 + self.aim.tolerance + self.slack)
     }
 
     fn ranks(&self) -> std::ops::Range<usize> {

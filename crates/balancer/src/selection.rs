@@ -19,7 +19,7 @@ const EXCESS_MIN: f64 = 0.05;
 /// One that has been left counts as this much sicker, since its return costs a transfer.
 const IDLE_EXCESS: f64 = 0.03;
 /// The hazard of sound machines. It stands for the waiting that no choice ends.
-const HAZARD_MIN: f64 = 0.1;
+const HAZARD_MIN: f64 = 0.07;
 /// The first guess of the slope counts for as much as an outcome in which the hazard changed by this.
 const GUESS_HAZARD: f64 = 0.1;
 /// Each outcome leaves the earlier ones this share of their weight.
@@ -54,11 +54,16 @@ pub(crate) struct Choice {
 }
 
 impl Selection {
+    /// Forgets the ranks that have left the job, or that have work after all.
+    pub fn follow(&mut self, now: &Situation) {
+        self.idle.retain(|&rank| !now.is_steady || now.placement.is_emptied(rank));
+    }
+
     /// Learns from `span`, and returns a better choice if there is one. Costs O(ranks × log ranks).
     pub fn review(&mut self, span: &Span, now: &Situation) -> Option<Choice> {
         let (window, placement) = (&span.recent, now.placement);
         let has_work = |rank| !placement.partitions(rank).is_empty();
-        self.idle.retain(|&rank| placement.contains(rank) && !has_work(rank));
+        self.follow(now);
         let ranks = placement.ranks().filter(|rank| has_work(*rank) || self.idle.contains(rank));
         let mut ranks = Vec::from_iter(ranks.map(|rank| ((now.sickness)(rank), rank)));
         ranks.sort_by(|a, b| b.0.total_cmp(&a.0));

@@ -3,5 +3,6 @@
 mod planners;
 mod requirements;
 mod run;
+mod sickness;
 mod study;
 mod world;

@@ -396,11 +396,13 @@ impl Run {
     }
 
     fn balance(&mut self, ends_pause: bool) {
-        // This stands in for the leader's account: a mean over the last half minute.
+        // This stands in for the leader's account: a mean that favours the last 20 s.
         let sickness = |rank: RankId| {
-            let seconds = (3..=(self.now_ms / 1e3) as u32).rev().take(30);
+            let seconds = (3..=(self.now_ms / 1e3) as u32).rev();
             let seen = Vec::from_iter(seconds.map(|s| self.world.reported_sickness(rank.index(), s.into())));
-            f64::from(self.knows_sickness) * seen.iter().sum::<f64>() / seen.len().max(1) as f64
+            let mean = |seen: &[f64]| seen.iter().sum::<f64>() / seen.len().max(1) as f64;
+            let recent = &seen[..seen.len().min(20)];
+            f64::from(self.knows_sickness) * (0.6 * mean(recent) + 0.4 * mean(&seen))
         };
         let is_paused = self.now_ms >= self.pause_ms;
         let may_start_again = self.world.may_start_again && (self.world.pause_s == 0.0 || self.now_ms < 60e3);
