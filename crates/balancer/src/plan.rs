@@ -127,7 +127,10 @@ impl Planner {
         if self.is_for_selection {
             let afresh = (self.may_start_again && !self.is_scattered).then(|| self.by_cost(model));
             let afresh = afresh.flatten().map(|draft| plan(Kind::Afresh, draft));
-            return afresh.into_iter().chain([plan(Kind::Refine, present.rationed().refined())]).collect();
+            return afresh
+                .into_iter()
+                .chain([plan(Kind::Refine, present.rationed().refined())])
+                .collect();
         }
         let stragglers = model.stragglers(self.is_sudden.then_some(&self.sample.window));
         let relief = (!stragglers.is_empty()).then(|| present.clone().relieved(&stragglers));
@@ -223,7 +226,8 @@ impl Planner {
                 by_machine[model.machines[rank]][way] += if is_remote { bytes } else { 0.0 };
             }
         }
-        let most = |way: usize| by_rank.iter().chain(&by_machine).map(|it| it[way]).fold(0.0, f64::max);
+        let most =
+            |way: usize| by_rank.iter().chain(&by_machine).map(|it| it[way]).fold(0.0, f64::max);
         let (transfer_bytes, after_ms) = (most(0).max(most(1)), draft.peak_ms());
         Plan { patch, reversal, kind, before_ms, after_ms, transfer_bytes, received_bytes: most(1) }
     }

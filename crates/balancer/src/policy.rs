@@ -201,12 +201,15 @@ impl Balancer {
         self.transfers.poll(now);
         if self.paused_ms.is_none() {
             // An earlier leader may have left ranks without work.
-            self.selection.idle.extend(now.placement.ranks().filter(|&it| now.placement.is_emptied(it)));
+            self.selection
+                .idle
+                .extend(now.placement.ranks().filter(|&it| now.placement.is_emptied(it)));
             self.paused_ms = Some(now.time_ms);
         }
         let has_moved = now.placed_at != self.placed.iteration;
         if has_moved || now.iterations <= now.placed_at || !now.is_steady {
-            self.placed = Placed { iteration: now.placed_at, since_ms: now.time_ms, ..Placed::default() };
+            self.placed =
+                Placed { iteration: now.placed_at, since_ms: now.time_ms, ..Placed::default() };
             self.watch.interrupt(now.iterations);
             self.selection.follow(now);
             return None;
@@ -235,7 +238,8 @@ impl Balancer {
     /// Takes a sample if other ranks should have the work, or if a pause may even it out.
     fn review_selection(&mut self, now: &Situation) -> Option<Advice> {
         let (reviewed_ms, was_paused) = self.placed.reviewed;
-        let is_due = now.time_ms >= reviewed_ms + SELECTION_INTERVAL_MS || now.is_paused != was_paused;
+        let is_due =
+            now.time_ms >= reviewed_ms + SELECTION_INTERVAL_MS || now.is_paused != was_paused;
         if !is_due || !self.is_idle() {
             return None;
         }
@@ -252,7 +256,13 @@ impl Balancer {
         self.placed.inquiry.is_none() && self.planner.strong_count() == 0
     }
 
-    fn inquire(&mut self, span: Span, cause: Cause, choice: Option<Choice>, now: &Situation) -> Advice {
+    fn inquire(
+        &mut self,
+        span: Span,
+        cause: Cause,
+        choice: Option<Choice>,
+        now: &Situation,
+    ) -> Advice {
         let (since_ms, answers) = (now.time_ms, BTreeMap::new());
         self.placed.inquiry = Some(Inquiry { span, cause, choice, since_ms, answers, plans: None });
         Advice::Sample
@@ -278,8 +288,8 @@ impl Balancer {
         let proven = spans.into_iter().rev().filter(|span| self.is_proven(span, now));
         let spans = proven.map(|span| (span, Cause::Proven));
         let mut spans = spans.chain(lopsided.map(|span| (span, Cause::Lopsided)));
-        let (span, cause) =
-            spans.find(|(span, cause)| self.is_idle() && self.is_worth_a_sample(span, *cause, now))?;
+        let (span, cause) = spans
+            .find(|(span, cause)| self.is_idle() && self.is_worth_a_sample(span, *cause, now))?;
         let (level, highest_ms) = self.placed.sampled.entry(cause).or_default();
         (*level, *highest_ms) = (span.whole.level, highest_ms.max(span.peak_ms()));
         Some(self.inquire(span, cause, None, now))
@@ -351,7 +361,8 @@ impl Balancer {
             return None;
         }
         let uses_empty_ranks = self.patches == 0 || span.whole.wall_ms > EMPTY_RANK_PROOF_MS;
-        let (was_idle, has_work) = (&self.selection.idle, |it| !now.placement.partitions(it).is_empty());
+        let (was_idle, has_work) =
+            (&self.selection.idle, |it| !now.placement.partitions(it).is_empty());
         let usable = |rank| match rank {
             _ if choice.as_ref().map_or(was_idle, |it| &it.idle).contains(&rank) => 0.0,
             _ if was_idle.contains(&rank) => RETURNING_SHARE,
@@ -387,8 +398,9 @@ impl Balancer {
         let plans = self.placed.inquiry.as_ref()?.plans.as_ref()?.try_recv().ok()?;
         let inquiry = self.placed.inquiry.take()?;
         self.placed.for_pause = None;
-        let ((gain, stall), plan) =
-            plans.into_iter().find_map(|plan| Some((self.appraise(&plan, &inquiry, now)?, plan)))?;
+        let ((gain, stall), plan) = plans
+            .into_iter()
+            .find_map(|plan| Some((self.appraise(&plan, &inquiry, now)?, plan)))?;
         let verdict = Verdict { plan, gain, stall, span: inquiry.span, choice: inquiry.choice };
         if now.is_paused {
             self.placed.for_pause = Some(verdict);
@@ -401,7 +413,10 @@ impl Balancer {
         let Verdict { mut plan, gain, stall, span, choice } = verdict;
         let cause = match &choice {
             Some(it) => format!("{} workers on sick machines are to have no work", it.idle.len()),
-            None => format!("the busiest worker had {:.0}% more to do than the mean", span.excess * 100.0),
+            None => format!(
+                "the busiest worker had {:.0}% more to do than the mean",
+                span.excess * 100.0
+            ),
         };
         let reason = format!(
             "balancing: {cause}; {} moves{} should save {:.1}% of each iteration, for a stall of {:.0} ms",
@@ -422,7 +437,8 @@ impl Balancer {
             self.has_scattered |= plan.kind == Kind::Scatter;
             self.proof_iterations = (2.0 * self.proof_iterations).max(PROOF_ITERATIONS);
             self.retreat.take_if(|_| self.trial.is_none());
-            let retreat = self.retreat.get_or_insert_with(|| Retreat::new(span.recent.clone(), now));
+            let retreat =
+                self.retreat.get_or_insert_with(|| Retreat::new(span.recent.clone(), now));
             retreat.on_patch(&patch, &plan.reversal);
             self.trial = Some(Trial { plan, before: span, stall_ms: stall.ms });
         }
@@ -435,7 +451,9 @@ impl Balancer {
         // While loads waver, some rank will still be slow at each moment, unless scattering ends that.
         let noise = if plan.kind == Kind::Scatter { 0.0 } else { span.noise };
         let gain = match choice {
-            Some(it) => (window.iteration_ms() - it.forecast_ms.max(plan.after_ms)) / window.period_ms(),
+            Some(it) => {
+                (window.iteration_ms() - it.forecast_ms.max(plan.after_ms)) / window.period_ms()
+            }
             None => span.gain(plan.before_ms, plan.after_ms * (1.0 + noise)),
         };
         let bytes = if now.is_paused { plan.received_bytes } else { plan.transfer_bytes };
@@ -465,7 +483,16 @@ impl Balancer {
         let pays = self.pays(gain, stall, lasts_ms, span, now);
         if let Some(Choice { idle, forecast_ms, .. }) = choice {
             let (step_ms, busiest_ms) = (window.iteration_ms(), plan.after_ms);
-            tracing::info!(?idle, step_ms, forecast_ms, busiest_ms, stall.ms, now.is_paused, pays, "balancing: a choice");
+            tracing::info!(
+                ?idle,
+                step_ms,
+                forecast_ms,
+                busiest_ms,
+                stall.ms,
+                now.is_paused,
+                pays,
+                "balancing: a choice"
+            );
         }
         pays.then_some((gain, stall))
     }

@@ -88,15 +88,29 @@ impl<'a> Draft<'a> {
         let (times_ms, rations) = (vec![0.0; loads.len()], vec![f64::MAX; loads.len()]);
         let (shares, scorings_left) = (Shares::new(model, owners), SCORINGS_MAX);
         let (by_time, by_room) = Default::default();
-        let mut draft = Self { model, aim, shares, loads, times_ms, by_time, by_room, rations, slack: 0.0, scorings_left };
+        let mut draft = Self {
+            model,
+            aim,
+            shares,
+            loads,
+            times_ms,
+            by_time,
+            by_room,
+            rations,
+            slack: 0.0,
+            scorings_left,
+        };
         draft.ranks().for_each(|rank| draft.retime(rank));
         draft
     }
 
     /// Limits what each rank receives, since the job waits for the one that receives most.
     pub fn rationed(mut self) -> Self {
-        let (used, emptied): (Vec<_>, Vec<_>) = self.ranks().partition(|&it| self.model.power(it) > 0.0);
-        let each = |ranks: &[usize]| ranks.iter().map(|&it| self.loads[it].bytes).sum::<f64>() / used.len() as f64;
+        let (used, emptied): (Vec<_>, Vec<_>) =
+            self.ranks().partition(|&it| self.model.power(it) > 0.0);
+        let each = |ranks: &[usize]| {
+            ranks.iter().map(|&it| self.loads[it].bytes).sum::<f64>() / used.len() as f64
+        };
         let ration = (RATION_SHARE * each(&used)).max(RATION_SLACK * each(&emptied)).max(1.0);
         self.slack = if emptied.is_empty() { 0.0 } else { EMPTYING_SLACK };
         used.iter().for_each(|&rank| self.rations[rank] = self.loads[rank].bytes + ration);
@@ -210,7 +224,9 @@ impl<'a> Draft<'a> {
     /// Whether `rank` would be within `limit_ms` and within its memory after these changes.
     fn has_room(&self, rank: usize, changes: &[(usize, f64)], limit_ms: f64) -> bool {
         let load = self.changed(rank, changes);
-        self.loads[rank].bytes < self.rations[rank] && self.time_for(rank, &load) <= limit_ms && self.model.fits(rank, &load)
+        self.loads[rank].bytes < self.rations[rank]
+            && self.time_for(rank, &load) <= limit_ms
+            && self.model.fits(rank, &load)
     }
 
     /// Moves a group of tiles away from the rank `from`, or else swaps one if it `may_swap`.
@@ -237,7 +253,8 @@ impl<'a> Draft<'a> {
             let useful = room(rank).min(excess) + room(rank) / 100.0;
             ((-1e6 * useful.max(useful * preference)) as i64, rank)
         };
-        let distant = self.by_room.iter().filter(|it| it.1 != from && peers.binary_search(&it.1).is_err());
+        let distant =
+            self.by_room.iter().filter(|it| it.1 != from && peers.binary_search(&it.1).is_err());
         let mut ranks = Vec::from_iter(distant.take(DISTANT_RECEIVERS).map(|it| ranked(it.1, 1.0)));
         ranks.extend(peers.iter().map(|&rank| ranked(rank, NEIGHBOUR_PREFERENCE)));
         ranks.sort_unstable();

@@ -21,7 +21,7 @@ const IDLE_EXCESS: f64 = 0.03;
 /// The hazard of sound machines. It stands for the waiting that no choice ends.
 const HAZARD_MIN: f64 = 0.07;
 /// The first guess of the slope counts for as much as an outcome in which the hazard changed by this.
-const GUESS_HAZARD: f64 = 0.1;
+const GUESS_HAZARD: f64 = 0.05;
 /// Each outcome leaves the earlier ones this share of their weight.
 const OUTCOME_MEMORY: f64 = 0.8;
 /// An outcome is judged after this long, or when the job pauses.
@@ -80,7 +80,9 @@ impl Selection {
         let busy = Totals::default().with(ranks.iter().filter(|it| has_work(it.1)), now);
         let (step_ms, hazard) = (window.iteration_ms(), busy.hazard());
         let wait_ms = (step_ms - own_ms).max(0.0);
-        if let Some(choice) = self.unjudged.take_if(|_| window.wall_ms > OUTCOME_MS || now.is_paused) {
+        if let Some(choice) =
+            self.unjudged.take_if(|_| window.wall_ms > OUTCOME_MS || now.is_paused)
+        {
             let change = hazard - choice.before.0;
             self.squares = OUTCOME_MEMORY * self.squares + change * change;
             self.products = OUTCOME_MEMORY * self.products + change * (wait_ms - choice.before.1);
@@ -106,8 +108,20 @@ impl Selection {
             }
         }
         let idle = BTreeSet::from_iter(ranks[..best?].iter().map(|it| it.1));
-        tracing::info!(step_ms, wait_ms, hazard, slope, typical, best_ms, "balancing: sick ranks {sick:.2?}");
-        (idle != self.idle).then_some(Choice { idle, forecast_ms: best_ms, before: (hazard, wait_ms) })
+        tracing::info!(
+            step_ms,
+            wait_ms,
+            hazard,
+            slope,
+            typical,
+            best_ms,
+            "balancing: sick ranks {sick:.2?}"
+        );
+        (idle != self.idle).then_some(Choice {
+            idle,
+            forecast_ms: best_ms,
+            before: (hazard, wait_ms),
+        })
     }
 }
 

@@ -66,7 +66,11 @@ impl Transfers {
         let ms = bytes * ms_per_byte + recent.iteration_ms() / 2.0;
         let is_quicker =
             |it: &Stall| ms > RESTART_TRANSFER_MS_MIN.max(RESTART_ADVANTAGE_MIN * it.ms);
-        Stall::of_restart(recent, now).filter(is_quicker).unwrap_or(Stall { ms, bytes, restarts: false })
+        Stall::of_restart(recent, now).filter(is_quicker).unwrap_or(Stall {
+            ms,
+            bytes,
+            restarts: false,
+        })
     }
 
     /// Begins to time a patch that has just been advised.

@@ -169,7 +169,8 @@ impl History {
 
     /// The latest windows that together last `wall_ms`, or all. Only its `recent` part is meant.
     pub fn latest(&self, wall_ms: f64) -> Option<Span> {
-        let join = |it: Window, early: Window| if it.wall_ms < wall_ms { it.merged(&early) } else { it };
+        let join =
+            |it: Window, early: Window| if it.wall_ms < wall_ms { it.merged(&early) } else { it };
         let latest = self.windows.iter().rev().cloned().reduce(join)?;
         Some(Span::new(latest.clone(), latest.clone(), &latest, false))
     }

@@ -54,7 +54,8 @@ impl Tree {
             self.heap.swap(one, other);
             for slot in [one, other] {
                 self.slots.insert(self.heap[slot], slot);
-                changed.extend(self.children(slot).chain(self.parent(slot)).chain([self.heap[slot]]));
+                changed
+                    .extend(self.children(slot).chain(self.parent(slot)).chain([self.heap[slot]]));
             }
         }
     }

@@ -319,9 +319,14 @@ impl Run {
             let draw = chance(&[self.world.seed, 22, worker as u64, (self.now_ms / 5.0) as u64]);
             // A halo is later by the sicker of its machines, and may find the receiver's CPU away.
             let sickness = [worker, peer].map(|it| self.world.sickness(it, self.now_ms / 1e3));
-            let is_away = chance(&[self.world.seed, 26, peer as u64, (self.now_ms / STALL_MS) as u64]) < sickness[1];
+            let is_away =
+                chance(&[self.world.seed, 26, peer as u64, (self.now_ms / STALL_MS) as u64])
+                    < sickness[1];
             let delay_ms = self.world.delay_ms(draw) * (1.0 + 5.0 * sickness[0].max(sickness[1]));
-            self.at(self.now_ms + delay_ms + f64::from(is_away) * STALL_MS, Event::Halo(other, step));
+            self.at(
+                self.now_ms + delay_ms + f64::from(is_away) * STALL_MS,
+                Event::Halo(other, step),
+            );
         }
         self.at(self.now_ms + sending_ms, Event::CoreFree(worker));
         self.offer(p);
@@ -399,13 +404,16 @@ impl Run {
         // This stands in for the leader's account: a mean that favours the last 20 s.
         let sickness = |rank: RankId| {
             let seconds = (3..=(self.now_ms / 1e3) as u32).rev();
-            let seen = Vec::from_iter(seconds.map(|s| self.world.reported_sickness(rank.index(), s.into())));
+            let seen = Vec::from_iter(
+                seconds.map(|s| self.world.reported_sickness(rank.index(), s.into())),
+            );
             let mean = |seen: &[f64]| seen.iter().sum::<f64>() / seen.len().max(1) as f64;
             let recent = &seen[..seen.len().min(20)];
             f64::from(self.knows_sickness) * (0.6 * mean(recent) + 0.4 * mean(&seen))
         };
         let is_paused = self.now_ms >= self.pause_ms;
-        let may_start_again = self.world.may_start_again && (self.world.pause_s == 0.0 || self.now_ms < 60e3);
+        let may_start_again =
+            self.world.may_start_again && (self.world.pause_s == 0.0 || self.now_ms < 60e3);
         let now = Situation {
             time_ms: self.now_ms,
             structure: &self.structure,

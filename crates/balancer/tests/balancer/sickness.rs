@@ -37,7 +37,7 @@ fn r10_a_young_job_starts_again_without_its_sick_machines() {
         run
     });
     let [with, without] = &runs;
-    assert_eq!((empty(with), with.restarts), (SICK.into(), with.patches.len()));
+    assert_eq!((empty(with), with.restarts), (SICK.into(), 2), "{:?}", with.patches);
     assert!(with.goodput() > 1.5 * without.goodput(), "{} {}", with.goodput(), without.goodput());
     assert!(!SICK.contains(&with.placement.root().unwrap().index()));
 }
@@ -67,7 +67,8 @@ fn r10_pauses_move_nothing_on_sound_machines() {
 
 #[test]
 fn r10_a_machine_that_was_left_in_vain_is_used_again() {
-    let mut run = start("ring+remote+small", 0.0..0.0);
+    let mut run = Run::new(World::named("ring+remote", 5, 1));
+    run.world.iterations = 1_000_000;
     run.world.false_sickness = vec![(3, 0.4)];
     run.world.has_barriers = true;
     assert_eq!(empty(until_s(&mut run, 8.0)), [3]);

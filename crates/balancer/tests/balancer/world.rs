@@ -231,12 +231,16 @@ impl World {
                 (self.transfer_bytes_per_ms, self.exchange_bytes) = (245e3, 28 << 10);
             }
             "recorded" => {
-                let rows = Vec::from_iter(RECORDED.lines().filter(|it| !it.starts_with('#')).map(|row| {
-                    Vec::from_iter(row.split(' ').skip(1).map(|it| it.parse::<f64>().unwrap() / 100.0))
-                }));
+                let rows =
+                    Vec::from_iter(RECORDED.lines().filter(|it| !it.starts_with('#')).map(|row| {
+                        Vec::from_iter(
+                            row.split(' ').skip(1).map(|it| it.parse::<f64>().unwrap() / 100.0),
+                        )
+                    }));
                 self.sick = Box::new(move |worker, seconds| {
                     let row = &rows[(worker + 5 * seed as usize) % rows.len()];
-                    row[(seconds as usize / 2 + 40 * (seed as usize + worker / rows.len())) % row.len()]
+                    row[(seconds as usize / 2 + 40 * (seed as usize + worker / rows.len()))
+                        % row.len()]
                 });
             }
             "remote" => self.is_remote = true,
@@ -352,7 +356,10 @@ impl World {
         let steal = if is_in_episode { 0.1 + 0.35 * draw(11, 25.0) } else { 0.02 };
         let steal = if self.is_shared { steal } else { 0.0 };
         let saving = if self.is_saving(seconds) { 0.05 + 0.25 * draw(12, 60.0) } else { 0.0 };
-        (steal + saving + self.sickness(worker, seconds), steal * (0.8 + 0.4 * draw(13, 0.3)) + saving / 2.0)
+        (
+            steal + saving + self.sickness(worker, seconds),
+            steal * (0.8 + 0.4 * draw(13, 0.3)) + saving / 2.0,
+        )
     }
 
     pub fn sickness(&self, worker: usize, seconds: f64) -> f64 {

@@ -48,6 +48,31 @@ fn plans_respect_memory() {
 }
 
 #[test]
+fn emptied_ranks_relay_no_reductions_and_adopt_nothing() {
+    let mut job = Job::grid(&[20, 20], 40);
+    // The root, one of its inner children, and the last leaf.
+    let emptied = ids([0, 1, 39]);
+    let moves = job.planner().drain(&emptied, &ranks(0..0)).unwrap().moves;
+    job.apply(&Rearrangement { moves, measured: true, ..Rearrangement::default() });
+    let check = |job: &Job| {
+        let shares = job.placement.shares(&job.structure);
+        for rank in &emptied {
+            let SharePatch { arrivals, branch, .. } = &shares[rank];
+            let is_leaf =
+                matches!(branch, Some(Branch::Inside { children, .. }) if children.is_empty());
+            assert!(arrivals.is_empty() && is_leaf, "{rank} is at {branch:?} with {arrivals:?}");
+        }
+    };
+    check(&job);
+    let root = job.placement.root().unwrap();
+    job.placement.restart(&job.structure, &[root].into(), &ranks(0..0)).unwrap();
+    check(&job);
+    let plan = job.planner().drain(&ids([2]), &ranks(0..0)).unwrap();
+    job.apply(&plan);
+    check(&job);
+}
+
+#[test]
 fn a_thousand_shuffles_keep_the_balance_and_the_borders() {
     let mut job = Job::grid(&[20, 16], 16);
     let cut = job.cut();

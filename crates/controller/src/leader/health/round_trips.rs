@@ -86,10 +86,13 @@ impl Health {
 
         let records = self.machines.values_mut();
         let (from_leader, from_peers): (Vec<_>, Vec<_>) = records
-            .map(|it| (it.round_trips.review(window_ms, now.ms), it.link_trips.review(window_ms, now.ms)))
+            .map(|it| {
+                (it.round_trips.review(window_ms, now.ms), it.link_trips.review(window_ms, now.ms))
+            })
             .unzip();
         let beyond = |margin_ms| {
-            let both = above_typical(&from_leader, margin_ms).zip(above_typical(&from_peers, margin_ms));
+            let both =
+                above_typical(&from_leader, margin_ms).zip(above_typical(&from_peers, margin_ms));
             both.map(|(one, other)| one.or(other))
         };
         let distances = beyond(DISTANT_MS).zip(beyond(LATE_MS));

@@ -14,13 +14,21 @@ use crate::state::{AttemptOp, Job, PlannedPatch};
 /// Polls the job's balancer once. It may ask for the partitions' costs, for a plan to be made on
 /// another thread, or for a patch to be logged. If the leader `is_acknowledging` a paused checkpoint
 /// in this turn, that patch stands directly behind the checkpoint.
-pub fn review(led: &mut JobCoordinator, job: &Job, health: &Health, is_acknowledging: bool, now: Clock, out: &mut Output) {
+pub fn review(
+    led: &mut JobCoordinator,
+    job: &Job,
+    health: &Health,
+    is_acknowledging: bool,
+    now: Clock,
+    out: &mut Output,
+) {
     let (run, iterations) = (&job.run, job.run.committed_mark.iteration.0);
     // More loops may follow the driver's present one, unless it has declared the job's length.
     let loop_end = led.driver.expected_iterations().map(|end| end.0.max(2 * iterations));
     let end = job.spec.iterations.map(|end| end.0).or(loop_end);
     let machine = |rank: RankId| job.allocation.get(rank).map(|it| &it.info.name.machine);
-    let sickness = |rank| machine(rank).map_or(0.0, |it| led.accountant.sickness(it, health.is_late(it)));
+    let sickness =
+        |rank| machine(rank).map_or(0.0, |it| led.accountant.sickness(it, health.is_late(it)));
     let situation = Situation {
         time_ms: now.us as f64 / 1e3,
         structure: &run.structure,

@@ -130,3 +130,28 @@ fn the_last_machine_is_last_for_its_own_reason_or_for_anothers() {
     let both = "it stored 2.00 MiB, against 1.00 MiB; m6 caused the most waiting";
     assert_eq!(save(&with(6), 2 << 20).last[0].1, both);
 }
+
+#[test]
+fn a_machine_that_others_wait_for_is_sick_only_if_it_loses_time_or_is_late() {
+    let sickness = |stolen_percent: u64, is_late| {
+        let stolen_us = stolen_percent * SECOND_US / 100;
+        let awaited = Usage { stolen_us, ..busy(100) };
+        let machines =
+            run(4, 10, |it| if it == 0 { (awaited, vec![]) } else { (busy(20), vec![0]) });
+        (100.0 * machines.all()[&name(0)].sickness.estimate(is_late)).round()
+    };
+    assert_eq!([sickness(0, false), sickness(10, false), sickness(0, true)], [0.0, 20.0, 60.0]);
+}
+
+#[test]
+fn an_emptied_machine_is_trusted_again_sooner_if_it_is_well_under_load() {
+    let after_a_minute = |is_loaded| {
+        let mut machine = sickness::Sickness::default();
+        (0..60).for_each(|_| machine.add(0.5, true, None));
+        (0..60).for_each(|_| machine.add(0.0, is_loaded, None));
+        machine.estimate(false)
+    };
+    assert!(after_a_minute(false) > 0.35);
+    // The whole run still counts.
+    assert!((0.1..0.12).contains(&after_a_minute(true)));
+}
