@@ -53,9 +53,10 @@ const SICKNESS_LASTS_MS: f64 = 30e3;
 /// are sick for a whole run, so a new start gains for longer.
 const PAUSE_LASTS_MS: f64 = 60e3;
 const RESTART_LASTS_MS: f64 = 120e3;
-/// The choice of ranks is reviewed this often, and when the job pauses. It needs this much time
-/// under the present placement, and goes by at least the second figure once it has that.
-const SELECTION_INTERVAL_MS: f64 = 2e3;
+/// The choice of ranks is reviewed at the first interval under a new placement and in a pause, and
+/// slows to the second.
+const SELECTION_INTERVAL_MS: [f64; 2] = [2e3, 10e3];
+/// It needs this much time under the present placement, and goes by the second once it has that.
 const SELECTION_WINDOW_MS: [f64; 2] = [1.5e3, 20e3];
 /// A job is placed afresh for its sick machines only while it has had fewer patches than this.
 const RESTARTS_MAX: usize = 3;
@@ -238,8 +239,10 @@ impl Balancer {
     /// Takes a sample if other ranks should have the work, or if a pause may even it out.
     fn review_selection(&mut self, now: &Situation) -> Option<Advice> {
         let (reviewed_ms, was_paused) = self.placed.reviewed;
-        let is_due =
-            now.time_ms >= reviewed_ms + SELECTION_INTERVAL_MS || now.is_paused != was_paused;
+        let [least_ms, most_ms] = SELECTION_INTERVAL_MS;
+        let quiet_ms = if now.is_paused { 0.0 } else { (reviewed_ms - self.placed.since_ms) / 4.0 };
+        let due_ms = reviewed_ms + quiet_ms.clamp(least_ms, most_ms);
+        let is_due = now.time_ms >= due_ms || now.is_paused != was_paused;
         if !is_due || !self.is_idle() {
             return None;
         }

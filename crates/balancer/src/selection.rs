@@ -26,6 +26,8 @@ const GUESS_HAZARD: f64 = 0.05;
 const OUTCOME_MEMORY: f64 = 0.8;
 /// An outcome is judged after this long, or when the job pauses.
 const OUTCOME_MS: f64 = 10e3;
+/// It is not judged while checkpoints take a share of the time that differs by this much from before.
+const SAVING_CHANGE_MAX: f64 = 0.15;
 /// A new choice must be forecast to save this share of an iteration.
 const GAIN_MIN: f64 = 0.03;
 /// The declared state may fill this share of the memory of the ranks that are chosen.
@@ -49,8 +51,17 @@ pub(crate) struct Selection {
 pub(crate) struct Choice {
     pub idle: BTreeSet<RankId>,
     pub forecast_ms: f64,
-    /// The hazard, and the waiting in an iteration, when it was made.
-    before: (f64, f64),
+    before: Seen,
+}
+
+/// How the job fares on one set of ranks.
+#[derive(Clone, Copy, Debug)]
+struct Seen {
+    hazard: f64,
+    /// The part of an iteration that the busiest rank's own work does not explain.
+    wait_ms: f64,
+    /// The share of the time in which a checkpoint was written beside the work.
+    saving: f64,
 }
 
 impl Selection {
@@ -65,31 +76,19 @@ impl Selection {
         let has_work = |rank| !placement.partitions(rank).is_empty();
         self.follow(now);
         let ranks = placement.ranks().filter(|rank| has_work(*rank) || self.idle.contains(rank));
-        let mut ranks = Vec::from_iter(ranks.map(|rank| ((now.sickness)(rank), rank)));
+        let bias = |rank| if has_work(rank) { 0.0 } else { IDLE_EXCESS };
+        let mut ranks = Vec::from_iter(ranks.map(|rank| ((now.sickness)(rank) + bias(rank), rank)));
         ranks.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let (typical, mut own_ms) = (ranks.get(ranks.len() / 2)?.0, 0.0_f64);
-        for (sickness, rank) in &mut ranks {
-            let load_ms = if has_work(*rank) { window.load_ms(*rank) } else { 0.0 };
-            *sickness = (*sickness - typical).max(0.0);
-            own_ms = own_ms.max(load_ms * (1.0 - *sickness));
-            *sickness += if has_work(*rank) { 0.0 } else { IDLE_EXCESS };
-        }
-        ranks.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let sick = Vec::from_iter(ranks.iter().take_while(|it| it.0 >= EXCESS_MIN));
+        let typical = ranks.get(ranks.len() / 2)?.0;
+        let sick = &ranks[..ranks.partition_point(|it| it.0 >= typical + EXCESS_MIN)];
         self.has_sick = sick.iter().any(|it| has_work(it.1));
-        let busy = Totals::default().with(ranks.iter().filter(|it| has_work(it.1)), now);
+        let working = || ranks.iter().filter(|it| has_work(it.1));
+        let busy = Totals::default().with(working(), now);
         let (step_ms, hazard) = (window.iteration_ms(), busy.hazard());
-        let wait_ms = (step_ms - own_ms).max(0.0);
-        if let Some(choice) =
-            self.unjudged.take_if(|_| window.wall_ms > OUTCOME_MS || now.is_paused)
-        {
-            let change = hazard - choice.before.0;
-            self.squares = OUTCOME_MEMORY * self.squares + change * change;
-            self.products = OUTCOME_MEMORY * self.products + change * (wait_ms - choice.before.1);
-            tracing::info!(choice.forecast_ms, step_ms, hazard, "balancing: the outcome");
-        }
-        let guess = GUESS_HAZARD.powi(2);
-        let slope = ((self.products + guess * wait_ms / hazard) / (self.squares + guess)).max(0.0);
+        let own_ms = working().map(|it| window.load_ms(it.1) * (1.0 - it.0)).fold(0.0, f64::max);
+        let (wait_ms, saving) = ((step_ms - own_ms).max(0.0), window.saving_ms / window.wall_ms);
+        let seen = Seen { hazard, wait_ms, saving };
+        let slope = self.slope(seen, step_ms, window.wall_ms > OUTCOME_MS || now.is_paused);
 
         // It must beat the present ranks with their load evened out.
         let even_ms = step_ms * (1.0 - span.gain(window.peak_ms(), window.mean_load_ms()));
@@ -108,20 +107,25 @@ impl Selection {
             }
         }
         let idle = BTreeSet::from_iter(ranks[..best?].iter().map(|it| it.1));
-        tracing::info!(
-            step_ms,
-            wait_ms,
-            hazard,
-            slope,
-            typical,
-            best_ms,
-            "balancing: sick ranks {sick:.2?}"
-        );
-        (idle != self.idle).then_some(Choice {
-            idle,
-            forecast_ms: best_ms,
-            before: (hazard, wait_ms),
-        })
+        tracing::info!(?seen, slope, typical, "balancing: the sick ranks are {sick:.2?}");
+        (idle != self.idle).then_some(Choice { idle, forecast_ms: best_ms, before: seen })
+    }
+
+    /// The waiting in an iteration for each unit of hazard. It first learns from the last choice, if that `is_due`.
+    fn slope(&mut self, seen: Seen, step_ms: f64, is_due: bool) -> f64 {
+        let is_fair = |it: &mut Choice| (seen.saving - it.before.saving).abs() < SAVING_CHANGE_MAX;
+        if let Some(Choice { forecast_ms, before, .. }) =
+            self.unjudged.take_if(|it| is_due && is_fair(it))
+        {
+            let change = seen.hazard - before.hazard;
+            self.squares = OUTCOME_MEMORY * self.squares + change * change;
+            self.products =
+                OUTCOME_MEMORY * self.products + change * (seen.wait_ms - before.wait_ms);
+            tracing::info!(forecast_ms, step_ms, ?seen, "balancing: the outcome");
+        }
+        let Seen { hazard, wait_ms, .. } = self.unjudged.as_ref().map_or(seen, |it| it.before);
+        let guess = GUESS_HAZARD.powi(2);
+        ((self.products + guess * wait_ms / hazard) / (self.squares + guess)).max(0.0)
     }
 }
 

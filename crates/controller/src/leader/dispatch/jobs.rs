@@ -173,7 +173,14 @@ impl Leader {
             self.review_checkpoints(state, job);
             self.review_recovery(state, job);
             if job.spec.balance {
-                balance::review(self.jobs.touch(job.id), job, now, &mut self.out);
+                balance::review(
+                    self.jobs.touch(job.id),
+                    job,
+                    &self.health,
+                    false,
+                    now,
+                    &mut self.out,
+                );
             }
         }
     }
@@ -232,14 +239,17 @@ impl Leader {
                 let advance =
                     led.committer.advance_to(job, ranks, pending.until, expects_patch, now, out);
                 if advance.is_some() || pending.until <= job.run.committed {
+                    if job.is_paused_for_save() && job.spec.balance {
+                        balance::review(led, job, &self.health, true, now, out);
+                    }
                     let task_times = led.recovery.task_times();
-                    checkpoints.acknowledge(
+                    led.checkpoints.acknowledge(
                         job,
                         safety,
                         &self.inventory,
                         advance,
                         task_times,
-                        cap,
+                        &led.cap,
                         now.ms,
                         out,
                     );

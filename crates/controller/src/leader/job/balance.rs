@@ -39,7 +39,7 @@ pub fn review(
         iterations_left: end.map(|end| end.saturating_sub(iterations)),
         is_steady: led.ranks.is_steady(job, out),
         is_saving: job.checkpoints.pending.is_some(),
-        is_paused: false,
+        is_paused: job.is_paused_for_save(),
         sickness: &sickness,
         age_ms: job.is_unsaved().then(|| now.wall_ms.saturating_sub(run.placed_ms) as f64),
         round_trip_ms: f64::from(job.round_trip_us) / 1e3,
