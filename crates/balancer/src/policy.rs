@@ -218,9 +218,6 @@ impl Balancer {
         self.placed.is_settled |= self.placed.windows == 0 && now.iterations > now.placed_at + 4;
         let is_late = |it: &Inquiry| now.time_ms > it.since_ms + SAMPLE_TIMEOUT_MS;
         self.placed.inquiry.take_if(|it| it.plans.is_none() && is_late(it));
-        if now.is_paused {
-            self.watch.interrupt(now.iterations);
-        }
         let window = self.watch.poll(now, &self.selection.idle);
         let advice = window.and_then(|window| self.on_window(&window, now));
         let advice = advice.or_else(|| self.hand_to_planner(now)).or_else(|| self.decide(now));
@@ -278,7 +275,7 @@ impl Balancer {
         self.transfers.on_window(window);
         let spans = self.placed.history.add(window);
         let lopsided = self.placed.history.add_lopsided(window);
-        if let Some(everything) = spans.last().filter(|span| span.is_everything) {
+        if let Some(everything) = spans.last().filter(|span| span.is_everything && !now.is_paused) {
             if everything.whole.iterations > QUIET_PROOFS * self.proof_iterations {
                 self.proof_iterations /= 2.0;
             }

@@ -67,6 +67,9 @@ pub struct Run {
     pub knows_sickness: bool,
     /// When the job pauses next, or has paused.
     pause_ms: f64,
+    /// When the last commit was made, and for how long the workers have stood in a pause since.
+    committed_ms: f64,
+    ungranted_ms: f64,
     /// Whether the latest patch takes its partitions from the stores, at no cost to their old owners.
     is_from_stores: bool,
     pub now_ms: f64,
@@ -130,6 +133,8 @@ impl Run {
             knows_sickness: true,
             pause_ms: if world.pause_s > 0.0 { 60e3 } else { f64::MAX },
             is_from_stores: false,
+            committed_ms: 0.0,
+            ungranted_ms: 0.0,
             now_ms: 0.0,
             committed: 0,
             patches: Vec::new(),
@@ -377,14 +382,14 @@ impl Run {
                 done: Position(until),
                 values: Vec::new(),
                 busy_us: (worker.busy_ms * 1e3) as u64,
-                ungranted_us: 0,
+                ungranted_us: (self.ungranted_ms * 1e3) as u64,
                 state_bytes: 0,
                 histories: None,
                 files: Vec::new(),
             };
             self.balancer.on_report(&report, Position(self.committed));
         }
-        self.committed = until;
+        (self.committed, self.committed_ms, self.ungranted_ms) = (until, self.now_ms, 0.0);
     }
 
     fn on_tick(&mut self) {
@@ -394,7 +399,8 @@ impl Run {
             self.balance(ends_pause);
         }
         if ends_pause {
-            self.pause_ms = self.now_ms + 60e3;
+            (self.pause_ms, self.ungranted_ms) =
+                (self.now_ms + 60e3, self.now_ms - self.committed_ms);
             self.extend_grants();
             self.offer_all();
         }
