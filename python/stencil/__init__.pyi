@@ -3,6 +3,7 @@
 from stencil._capture.scratch import scratch as scratch
 from stencil._hosting.noting import uses as uses
 from stencil.checkpoints import open_checkpoint as open_checkpoint
+from stencil.cluster import Cluster as Cluster
 from stencil.control import Branch as Branch
 from stencil.control import History as History
 from stencil.control import Loop as Loop

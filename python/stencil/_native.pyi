@@ -127,7 +127,7 @@ class Cluster:
     def open(
         self,
         name_and_place: tuple[str, int | None, str | None, bool],
-        workers_and_spares: tuple[int | None, int],
+        workers_spares_and_priority: tuple[int | None, int, int],
         iterations: int | None,
         seconds: tuple[float | None, ...],
         balance_and_placement: tuple[bool, str],

@@ -59,8 +59,9 @@ class Job(JobCore):
         name: What the cluster calls it. `--name` outranks this.
         cluster: The folder of the cluster to run on.
         reference: Run in one process with no scheduler, which defines the right answer.
-        workers: How many workers to wait for; by default all that are idle.
+        workers: How many workers to wait for; by default all that no other job wants.
         spares: How many more to hold idle, to replace lost ones.
+        priority: A job of higher priority starts first, and takes workers from those of lower.
         iterations: How many iterations to expect, for `stencil status`.
         checkpoint_every: Seconds between checkpoints; by default chosen from their measured cost.
         work_lost_max: The most seconds of work that a failure may undo, whatever that costs.
@@ -81,6 +82,7 @@ class Job(JobCore):
         reference: bool = False,
         workers: int | None = None,
         spares: int = 0,
+        priority: int = 0,
         iterations: int | None = None,
         checkpoint_every: float | None = None,
         work_lost_max: float | None = None,
@@ -94,6 +96,8 @@ class Job(JobCore):
             raise BadInput(
                 "`work_lost_max`, `checkpoint_every` and `driver_grace` cannot be negative"
             )
+        if not isinstance(priority, int | np.integer) or abs(priority) >= 2**31:
+            raise BadInput(f"`priority` is a whole number of at most nine digits, not {priority!r}")
         for earlier in unfinished.jobs():
             if earlier._is_held:
                 earlier.finish()
@@ -116,7 +120,7 @@ class Job(JobCore):
             self._native = _native.Job.reference(self.name)
         else:
             seconds = checkpoint_every, work_lost_max, driver_grace
-            spec = named, (workers, spares), iterations, seconds, (balance, placement)
+            spec = named, (workers, spares, priority), iterations, seconds, (balance, placement)
             opener = partial(self._cluster.open, *spec)
             if folder := cluster or os.environ.get("STENCIL_CLUSTER"):
                 self._trail = Trail(folder, self.name)

@@ -135,6 +135,8 @@ mod tests {
             needs_input_files: false,
             traffic: <_>::default(),
             script: None,
+            priority: 0,
+            reason: None,
         }
     }
 

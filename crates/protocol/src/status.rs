@@ -169,6 +169,12 @@ pub struct JobStatus {
     pub traffic: Traffic,
     /// What has become of its driver, if the cluster runs that. It may go on after the job finishes.
     pub script: Option<ScriptState>,
+    /// As its [`JobSpec`](crate::client::JobSpec) has it.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub priority: i32,
+    /// What it waits for, if it is queued, is suspended, or has stopped in order to be.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub reason: Option<String>,
 }
 
 /// The state of a driver that the cluster runs.
@@ -192,7 +198,7 @@ pub enum ScriptState {
 pub enum JobState {
     /// It waits for workers.
     Queued,
-    /// It has released its workers, and goes on when its driver is run again.
+    /// It has released its workers, and goes on when it is released or its driver is run again.
     Suspended,
     /// It has them.
     Running,
@@ -276,7 +282,7 @@ pub enum EventKind {
     Failed { reason: String },
     /// Every worker is alive and waits for something that is not coming. A rollback follows.
     Hung { reason: String },
-    /// The job gave up its workers, or its place in the queue, until a driver comes for it.
+    /// The job gave up its workers, or its place in the queue.
     Suspended { reason: String },
     /// From here on, up to so many launches of these kernels share one exchange between workers.
     GhostZones { launches: Vec<(String, u32)> },

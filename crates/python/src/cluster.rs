@@ -91,7 +91,7 @@ impl Cluster {
     fn open(
         &self,
         name_and_place: (String, Option<u32>, Option<String>, bool),
-        workers_and_spares: (Option<u32>, u32),
+        workers_spares_and_priority: (Option<u32>, u32, i32),
         iterations: Option<u64>,
         seconds: [Option<f64>; 3],
         balance_and_placement: (bool, String),
@@ -103,7 +103,7 @@ impl Cluster {
             JobSpec { iterations: iterations.map(Iteration), balance, ..job_spec(&name) };
         (spec.number_in_script, spec.name_in_script) = (number, asked);
         (spec.is_named_as_first, spec.is_rerun) = (is_first, is_rerun);
-        (spec.workers, spec.spares) = workers_and_spares;
+        (spec.workers, spec.spares, spec.priority) = workers_spares_and_priority;
         [spec.checkpoint_every_ms, spec.work_lost_max_ms, spec.driver_grace_ms] =
             seconds.map(|seconds| Some((seconds? * 1e3).round() as u64));
         spec.placement = placement.parse().map_err(pyo3::exceptions::PyValueError::new_err)?;

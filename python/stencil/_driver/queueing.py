@@ -36,7 +36,8 @@ def deadlock_check(folder: str | os.PathLike[str], name: str, needed: int) -> Ca
         # Jobs that were given their shares wait for missing machines, as a lone one does.
         is_taken = any(it._takes_idle_workers for it in others)
         # Machines may still be joining, so once is not enough.
-        is_stuck = is_queued and is_taken and total - held < needed <= total
+        is_blocked = is_queued and "hand over" not in (live.get(name, {}).get("reason") or "")
+        is_stuck = is_blocked and is_taken and total - held < needed <= total
         if is_stuck and was_stuck:
             raise Refused(
                 f"the job `{name}` would wait for ever, since this script's other open jobs hold "

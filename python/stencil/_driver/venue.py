@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from stencil import _native
-from stencil.errors import BadInput, Error, Refused
+from stencil.errors import BadInput, Error, OutcomeUnknown, Refused
 
 recorder: Callable[[Any], Any] | None = None
 """Makes the recorder of each job, in a run of `stencil run --check`."""
@@ -28,24 +28,28 @@ def cluster(folder: str | os.PathLike[str] | None, reference: bool) -> _native.C
 
 def export(cluster: str | os.PathLike[str] | None, name: str, to: str) -> dict[str, Any]:
     """Runs `stencil export`, on the usual cluster if none is given, and returns its report."""
-    return _report(cluster, "export", name, to)
+    return reports(cluster, "export", name, to)[0]
 
 
 def saved_iteration(cluster: str | os.PathLike[str] | None, name: str) -> int | None:
     """That of the checkpoint of the newest job of this name, if it has one."""
-    jobs = reversed(_report(cluster, "status")["jobs"])
+    jobs = reversed(reports(cluster, "status")[0]["jobs"])
     return next((it["checkpoint"] for it in jobs if it["name"] == name), None)
 
 
-def _report(cluster: str | os.PathLike[str] | None, verb: str, *words: str) -> dict[str, Any]:
-    where = [f"--cluster={os.fspath(cluster)}"] if cluster else []
-    command = [sys.executable, "-P", "-m", "stencil", verb, "--json", *where, "--", *words]
+def reports(
+    cluster: str | os.PathLike[str] | None, verb: str, *words: str, **options: object
+) -> list[dict[str, Any]]:
+    """Runs a `stencil` command, and returns what it prints. An option is left out if it is None."""
+    options["cluster"] = os.fspath(cluster) if cluster else None
+    flags = [(f"--{name.replace('_', '-')}", it) for name, it in options.items() if it is not None]
+    given = [flag if it is True else f"{flag}={it}" for flag, it in flags]
+    command = [sys.executable, "-P", "-m", "stencil", verb, "--json", *given, "--", *words]
     done = subprocess.run(command, capture_output=True, text=True, check=False)
     if done.returncode:
-        kinds = {kind.exit_code: kind for kind in (BadInput, Refused)}
+        kinds = {kind.exit_code: kind for kind in (BadInput, Refused, OutcomeUnknown)}
         raise kinds.get(done.returncode, Error)(done.stderr.strip().removeprefix("error: "))
-    report: dict[str, Any] = json.loads(done.stdout)
-    return report
+    return [json.loads(line) for line in done.stdout.splitlines()]
 
 
 def export_if_temporary(cluster: _native.Cluster, name: str) -> None:

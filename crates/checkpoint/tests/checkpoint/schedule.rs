@@ -28,6 +28,7 @@ fn spec(checkpoint_every_ms: Option<u64>, work_lost_max_ms: u64) -> JobSpec {
         is_named_as_first: false,
         is_cap_firm: true,
         is_opened_in_loop: false,
+        priority: 0,
         has_epilogue: false,
         ghost_zones: None,
     }

@@ -28,7 +28,7 @@ fn reason(job: &JobStatus) -> Option<String> {
     match &job.state {
         JobState::WaitingForMachines(machines) => Some(words::needs(machines)),
         JobState::Ended(Outcome::Failed(failure)) => Some(failure.to_string()),
-        _ => None,
+        _ => job.reason.clone(),
     }
 }
 
@@ -61,6 +61,7 @@ pub(super) fn to_table(jobs: &[JobStatus]) -> String {
             optional(job.checkpoint),
             job.partitions.to_string(),
             job.workers.len().to_string(),
+            job.priority.to_string(),
             reason(job)
                 .or(policy)
                 .unwrap_or_default()
@@ -70,6 +71,7 @@ pub(super) fn to_table(jobs: &[JobStatus]) -> String {
                 .to_owned(),
         ]
     };
-    let header = ["JOB", "STATE", "ITERATION", "SAVED", "PARTITIONS", "WORKERS", "NOTE"];
+    let header =
+        ["JOB", "STATE", "ITERATION", "SAVED", "PARTITIONS", "WORKERS", "PRIORITY", "NOTE"];
     table::render(header, jobs.iter().map(row))
 }

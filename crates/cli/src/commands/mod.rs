@@ -23,6 +23,7 @@ mod resume;
 mod run;
 mod status;
 mod submit;
+mod suspend;
 mod trace;
 mod up;
 mod wait;
@@ -68,7 +69,7 @@ pub(crate) enum Command {
     Mpif90(mpicc::Args),
     /// Have the cluster run a driver, and run it again if it dies
     Submit(submit::Args),
-    /// List the jobs
+    /// List the jobs, and what each waits for
     Jobs(ClusterArg),
     /// Show a job's progress until it ends, and fail if it does
     Wait(JobArg),
@@ -88,6 +89,13 @@ pub(crate) enum Command {
     Cancel(requests::ForJob),
     /// Take up a failed job again, from its last checkpoint
     Retry(requests::ForJob),
+    /// Have a job save and release its workers, until `release`
+    Suspend(suspend::Suspend),
+    /// Let a suspended job continue
+    #[command(visible_alias = "continue")]
+    Release(requests::ForJob),
+    /// Change a job's number of workers or its priority, even while it runs
+    Update(suspend::Set),
     /// Move partitions of a running job to other workers
     Move(requests::Move),
     /// Checkpoint a job and write it to shared storage, where it outlives the cluster
@@ -150,6 +158,9 @@ impl Command {
             Self::Debug(args) => debug::run(args, context),
             Self::Retry(args) => requests::retry(args, context),
             Self::Cancel(args) => requests::cancel(args, context),
+            Self::Suspend(args) => suspend::suspend(args, context),
+            Self::Release(args) => suspend::release(args, context),
+            Self::Update(args) => suspend::update(args, context),
             Self::Move(args) => requests::move_partitions(args, context),
             Self::Export(args) => export::run(args, context),
             Self::Resume(args) => resume::run(args, context),

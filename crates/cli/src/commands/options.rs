@@ -33,6 +33,14 @@ pub(crate) fn amount(text: &str) -> Result<f64, &'static str> {
     amount.ok_or("it must be a number from 0 to 1e9")
 }
 
+/// A number of workers, or else all.
+pub(super) type Workers = Option<u32>;
+
+pub(super) fn workers(text: &str) -> Result<Workers, &'static str> {
+    let count = text.parse().ok().filter(|&count| count > 0);
+    if count.is_some() || text == "all" { Ok(count) } else { Err("give 1 or more, or `all`") }
+}
+
 /// Parses `MACHINE/INDEX`. A machine's name alone means its first worker.
 pub(super) fn worker_name(text: &str) -> Result<WorkerName, &'static str> {
     let (machine, index) = text.split_once('/').unwrap_or((text, "0"));

@@ -87,9 +87,9 @@ fn unknown(why: String, key: &str) -> Error {
 #[derive(clap::Args)]
 pub(crate) struct ForJob {
     #[command(flatten)]
-    job: JobArg,
+    pub job: JobArg,
     #[command(flatten)]
-    key: KeyArg,
+    pub key: KeyArg,
 }
 
 pub(crate) fn cancel(ForJob { job, key }: ForJob, context: &Context) -> Result<()> {

@@ -34,9 +34,12 @@ pub(crate) struct Args {
     /// A file or folder that the driver needs. May be repeated
     #[arg(long = "file", value_name = "PATH")]
     files: Vec<PathBuf>,
-    /// Wait for this many workers and use no more [default: all that are idle]
+    /// Wait for this many workers and use no more [default: all that no other job wants]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     workers: Option<u32>,
+    /// A job of higher priority starts first, and takes workers from those of lower
+    #[arg(long, value_name = "N", default_value_t = 0, allow_negative_numbers = true)]
+    priority: i32,
     /// Hold this many more workers idle, to replace lost ones
     #[arg(long, value_name = "N", default_value_t = 0)]
     spares: u32,
@@ -82,7 +85,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         attach(&mut driver, path, remote_name(path, &script_folder)?)?;
     }
     let mut spec = job_spec(&name);
-    (spec.workers, spec.spares) = (args.workers, args.spares);
+    (spec.workers, spec.spares, spec.priority) = (args.workers, args.spares, args.priority);
     spec.driver_grace_ms = args.driver.grace.ms();
     spec.debug_folder = args.driver.debug.prepare()?;
     let cluster = args.cluster.connect()?;

@@ -22,7 +22,7 @@ use stencil_model::Failure;
 use stencil_net::{Access, Role};
 use stencil_protocol::client::{
     Claim, Exporting, JobSpec, Moves, Origin, Outcome, Receipt, Refusal, Reply, Request, Results,
-    RetryKey,
+    RetryKey, Update,
 };
 use stencil_protocol::node::Driver;
 use stencil_protocol::status::{Event, EventKind, JobState, Printed};
@@ -146,6 +146,11 @@ impl Cluster {
     /// Takes up the failed job `name` again from its last checkpoint. Its driver must be run again.
     pub fn retry(&self, name: &str, key: Key) -> Result<()> {
         self.apply(key, |key| Request::Retry(key, name.to_owned()))
+    }
+
+    /// Suspends or releases the job `name`, or changes its size or priority. Returns once that is logged.
+    pub fn update(&self, name: &str, update: Update, key: Key) -> Result<()> {
+        self.apply(key, |key| Request::Update { key, name: name.to_owned(), update })
     }
 
     /// Moves partitions of the job `name` while it runs. Returns once the patch is logged.

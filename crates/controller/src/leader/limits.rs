@@ -21,7 +21,7 @@ pub(super) fn check(request: &Request) -> Result<(), Refusal> {
         Reconnect(claim) | Confirm(claim) | CancelOwn(_, claim, _) => (&claim.name, ""),
         Export { name, folder, .. } => (name, folder),
         Drain { machine, .. } => (&machine.0, ""),
-        Cancel(_, name) | Retry(_, name) | Move { name, .. } => (name, ""),
+        Cancel(_, name) | Retry(_, name) | Move { name, .. } | Update { name, .. } => (name, ""),
         Status | Events { .. } | Why(_) | Logs(..) | StatusSnapshot(..) | Trace { .. } => {
             return Ok(());
         }

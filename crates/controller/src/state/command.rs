@@ -148,6 +148,10 @@ pub enum JobOp {
     KeepForScript,
     /// After repairs, only these losses would take every copy of some pack of this saved checkpoint.
     Spread(CheckpointId, BTreeSet<CorrelatedLoss>),
+    /// Order no more work, so that the job can save, release its workers and return to the queue.
+    Requeue { reason: String },
+    /// Do without these ranks. If they have shares, a patch follows.
+    Shrink(BTreeSet<RankId>),
     /// The job's saves have taken this long.
     Timed(SaveTimings),
 }

@@ -27,6 +27,7 @@ pub(crate) use command::{Applying, Effect};
 pub(crate) use job::{Batch, HISTORY_BYTES_MAX, Job, Phase};
 use job_ids::JOB_ID_JUMP_BITS;
 pub(crate) use keys::Answer;
+pub(crate) use parts::allocation::Stop;
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Owner;
 use stencil_protocol::status::EventKind;

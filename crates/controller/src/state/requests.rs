@@ -120,6 +120,11 @@ impl State {
                 self.change_job(claim.job, cx, |job, cx| job.interrupt(keeps_checkpoint, cx));
             }
             Request::HeardFailure { job, is_driver, .. } => self.on_failure_heard(job, is_driver),
+            Request::Update { name, update, .. } => {
+                let (id, mut outcome) = (self.live_job(&name)?.id, Ok(()));
+                self.change_job(id, cx, |job, _| outcome = job.update(update));
+                outcome?;
+            }
             Request::Retry(_, name) => self.retry(name, cx)?,
             Request::Drain { machine, drained: true, .. } => {
                 drop(self.excluded.insert(machine, Exclusion::Drained))

@@ -1,7 +1,9 @@
 //! Requests, the queue, and drivers that the cluster runs.
 
 use stencil_model::Failure;
-use stencil_protocol::client::{Exporting, FromDriver, Outcome, Refusal, Reply, Request, RetryKey};
+use stencil_protocol::client::{
+    Exporting, FromDriver, Outcome, Refusal, Reply, Request, RetryKey, Update,
+};
 use stencil_protocol::node::{self, DriverEnd, FromNode};
 use stencil_protocol::status::{EventKind, JobState};
 use stencil_protocol::{JobId, MachineName};
@@ -204,4 +206,53 @@ fn cancelling_a_failed_job_frees_its_checkpoint() {
     world.run(5000);
     assert!(world.machines[0].packs.is_empty());
     assert!(world.order(|key| Request::Retry(key, "job".into())).is_err());
+}
+
+fn update(key: u128, update: Update) -> Request {
+    Request::Update { key: RetryKey(key), name: "job".into(), update }
+}
+
+#[test]
+fn an_update_is_confirmed_only_once_logged_and_is_applied_once() {
+    let (mut world, mut driver) = running(3, |_| ());
+    world.has_quorum = false;
+    assert_eq!(world.ask(update(9001, Update::Suspend)), Reply::Refused(Refusal::NotLeader(None)));
+    (world.has_quorum, world.log_stalled) = (true, true);
+    let unlogged = world.send(update(9001, Update::Suspend));
+    world.run(500);
+    assert_eq!(world.reply(unlogged), None);
+    world.log_stalled = false;
+    world.settle();
+    assert_eq!(world.reply(unlogged), Some(Reply::Accepted));
+    world.fail_over();
+    driver.run(&mut world, 6000);
+    assert_eq!(world.job("job").state, JobState::Suspended);
+    for request in [update(9002, Update::Release), update(9001, Update::Suspend)] {
+        assert_eq!(world.ask(request), Reply::Accepted);
+    }
+    driver.finish(&mut world);
+}
+
+#[test]
+fn a_job_that_cannot_save_is_neither_suspended_nor_preempted() {
+    let (mut world, mut driver) = running(2, |spec| spec.workers = Some(2));
+    let Reply::Refused(refusal) = world.ask(update(9001, Update::Suspend)) else { panic!() };
+    assert!(refusal.to_string().contains("fewer than three machines"));
+    let _urgent = Driver::open(&mut world, JobSpec { priority: 1, ..sized("urgent", 1) }, 2);
+    driver.run(&mut world, 5000);
+    driver.finish(&mut world);
+    assert_eq!(world.rollbacks("job"), []);
+}
+
+#[test]
+fn a_job_that_has_run_nothing_shrinks_but_not_for_a_lower_priority() {
+    let mut world = World::new(4);
+    let mut first = Driver::open(&mut world, JobSpec { priority: 1, ..spec("job") }, 2);
+    let mut second = Driver::open(&mut world, sized("second", 3), 2);
+    world.run(3000);
+    assert_eq!(world.job("second").state, JobState::Queued);
+    world.ask(update(9001, Update::Set { workers: None, priority: Some(0) }));
+    second.finish(&mut world);
+    first.finish(&mut world);
+    assert_eq!(world.rollbacks("job"), []);
 }

@@ -6,7 +6,7 @@ use stencil_model::{
     Change, Declaration, Dtype, Edit, Failure, Field, Iteration, Layout, PartitionId, Place,
     Statement,
 };
-use stencil_protocol::client::{FromDriver, Outcome};
+use stencil_protocol::client::{FromDriver, Outcome, Update};
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::{FromWorker, Loads, PartitionLoad, ToWorker, WorkerFault};
 
@@ -506,4 +506,60 @@ fn a_job_that_has_made_way_starts_again_only_on_enough_for_its_grown_lists() {
         add_machines(&mut world, &[7.0]);
     }
     driver.finish(&mut world);
+}
+
+fn resize(world: &mut World, name: &str, workers: u32) -> Result<(), String> {
+    let update = Update::Set { workers: Some(Some(workers)), priority: None };
+    world.order(|key| Request::Update { key, name: name.into(), update })
+}
+
+fn sizes<const N: usize>(world: &mut World, names: [&str; N]) -> [usize; N] {
+    names.map(|name| world.job(name).workers.len())
+}
+
+#[test]
+fn a_job_shrinks_only_as_far_as_its_memory_allows_and_not_in_vain() {
+    let mut world = cluster(&[9.0; 5]);
+    let mut long = start(&mut world, "long", None);
+    let _large = Driver::open(&mut world, JobSpec { workers: Some(3), ..spec("large") }, 2);
+    let mut small = Driver::open(&mut world, spec("small"), 2);
+    long.run(&mut world, 3000);
+    assert_eq!(sizes(&mut world, ["long", "large", "small"]), [5, 0, 0]);
+    assert!(world.job("small").reason.unwrap().contains("behind one that came first"));
+    resize(&mut world, "large", 1).unwrap();
+    long.run(&mut world, 3000);
+    assert_eq!(sizes(&mut world, ["long", "large", "small"]), [3, 1, 1]);
+    assert!(resize(&mut world, "long", 2).unwrap_err().contains("at least 3 workers"));
+    small.finish(&mut world);
+    long.finish(&mut world);
+    assert_eq!(world.rollbacks("long"), []);
+}
+
+#[test]
+fn a_job_that_outgrows_its_share_saves_and_starts_again_on_more() {
+    let mut world = cluster(&[20.0; 4]);
+    let mut long = Driver::open(&mut world, spec("long"), 6);
+    long.run(&mut world, 500);
+    let mut member = start(&mut world, "member", None);
+    assert_eq!(sizes(&mut world, ["long", "member"]), [2, 2]);
+    declare(&mut world, &mut member, "later");
+    let reached = world.job("member").iteration.0;
+    member.run(&mut world, 8000);
+    assert_eq!(sizes(&mut world, ["long", "member"]), [1, 3]);
+    assert_eq!(Vec::from_iter(world.rollbacks("member").iter().map(|it| it.0)), [reached]);
+    member.finish(&mut world);
+    long.finish(&mut world);
+}
+
+#[test]
+fn a_job_that_has_lost_its_only_worker_gets_one_from_a_job_that_can_shrink() {
+    let mut world = cluster(&[40.0; 5]);
+    let mut member = start(&mut world, "member", Some(1));
+    let mut long = start(&mut world, "long", None);
+    world.machines[0].is_up = false;
+    member.run(&mut world, 10_000);
+    assert_eq!(sizes(&mut world, ["long", "member"]), [3, 1]);
+    member.finish(&mut world);
+    long.finish(&mut world);
+    assert_eq!(world.rollbacks("long"), []);
 }

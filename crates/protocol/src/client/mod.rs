@@ -22,7 +22,7 @@ pub use driver::{
     PAGES_AHEAD_MAX, Past, Progress, RUN_AHEAD_MAX, Resources, ToDriver, UNDONE, WithheldAnswer,
 };
 pub use files::{FileNews, KernelFiles, ResultKind, Results, TaskUses, folders_above};
-pub use spec::{DRIVER_GRACE_DEFAULT_MS, JobSpec, PlacementStyle};
+pub use spec::{DRIVER_GRACE_DEFAULT_MS, JobSpec, PlacementStyle, Update};
 
 pub use crate::status::Outcome;
 
@@ -133,6 +133,8 @@ pub enum Request {
     Confirm(Claim),
     /// Like `Events` with `follow`, for the job that was submitted under this key. The name is for a refusal to quote.
     FollowSubmission { submission: RetryKey, name: String, from: u64 },
+    /// Change the named job while it is live. Answered by `Accepted` once that is logged.
+    Update { key: RetryKey, name: String, update: Update },
 }
 
 impl Request {
@@ -144,7 +146,7 @@ impl Request {
             Move { key, .. } | Drain { key, .. } | Export { key, .. } | Resume { key, .. } => {
                 Some(key)
             }
-            CancelOwn(key, ..) | HeardFailure { key, .. } => Some(key),
+            CancelOwn(key, ..) | HeardFailure { key, .. } | Update { key, .. } => Some(key),
             _ => None,
         }
     }

@@ -40,7 +40,7 @@ impl std::str::FromStr for PlacementStyle {
 pub struct JobSpec {
     /// Unique among jobs that have not ended.
     pub name: String,
-    /// How many workers to wait for. If `None`, all that are idle, and any that join later.
+    /// How many workers to wait for. If `None`, all that no other job wants, now or later.
     pub workers: Option<u32>,
     /// How many more to hold idle, to replace lost ones.
     pub spares: u32,
@@ -92,6 +92,21 @@ pub struct JobSpec {
     /// never depend on it. If `None`, it is chosen for each kernel from the measured delay.
     #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
     pub ghost_zones: Option<u32>,
+    /// A job of higher priority starts first, and takes workers from those of lower.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub priority: i32,
+}
+
+/// A change to what a live job asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Update {
+    /// Stop, save, release the workers, and stay out of the queue.
+    Suspend,
+    /// Undo that.
+    Release,
+    /// Replace those fields of its [`JobSpec`] that are given.
+    Set { workers: Option<Option<u32>>, priority: Option<i32> },
 }
 
 impl JobSpec {

@@ -94,6 +94,7 @@ impl Asker {
             | Request::Submit { key, .. }
             | Request::Cancel(key, _)
             | Request::Move { key, .. }
+            | Request::Update { key, .. }
             | Request::Drain { key, .. } => Some(key_label(key)),
             _ => None,
         }

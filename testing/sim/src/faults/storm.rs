@@ -99,3 +99,68 @@ fn victim(world: &mut World, moment: &Moment) -> Option<(&'static str, Pid)> {
     };
     world.is_running(pid).then_some((name, pid))
 }
+
+#[cfg(test)]
+mod tests {
+    use stencil_client::job_spec;
+    use stencil_protocol::client::{JobSpec, Request, Update};
+
+    use super::*;
+    use crate::{Setup, ring};
+
+    fn update(world: &mut World, name: &str, update: Update) {
+        world.request(|key| Request::Update { key, name: name.into(), update });
+    }
+
+    /// Set `STENCIL_SHARING_SEEDS` to run more.
+    #[test]
+    fn random_updates_in_a_storm_break_no_promise() {
+        let seeds = std::env::var("STENCIL_SHARING_SEEDS").map_or(24, |it| it.parse().unwrap());
+        for seed in 0..seeds {
+            let (mut dice, names) = (Dice::new(seed), ["a", "b", "c"]);
+            let mut world = World::new(Setup {
+                task_time: 5 * MS,
+                machines: 4 + seed as u32 % 3,
+                ..Setup::new(seed)
+            });
+            world.run_for(2 * SECOND);
+            for name in names {
+                let workers = dice.one_in(2).then(|| dice.within(1..=3) as u32);
+                let work_lost_max_ms = dice.one_in(2).then_some(5000);
+                let spec = JobSpec {
+                    workers,
+                    work_lost_max_ms,
+                    balance: dice.one_in(2),
+                    checkpoint_every_ms: dice.one_in(2).then_some(500),
+                    ..job_spec(name)
+                };
+                world.add_job(spec, ring(8, 150), dice.one_in(2));
+                world.run_for(dice.within(0..=SECOND));
+            }
+            let mut storm = Storm::new(&mut dice, seed % 3 > 0, false, 1);
+            world.is_stormy = seed % 3 > 0;
+            for _ in 0..16 {
+                let workers =
+                    dice.one_in(2).then(|| Some(dice.within(0..=4) as u32).filter(|&n| n > 0));
+                let set = Update::Set { workers, priority: Some(dice.within(0..=2) as i32) };
+                let (name, change) = (
+                    dice.choose(&names),
+                    dice.choose(&[set, set, Update::Suspend, Update::Release]),
+                );
+                update(&mut world, name, change);
+                world.run_until(dice.scale(MS..=2 * SECOND), |world| {
+                    storm.rage(world);
+                    false
+                });
+            }
+            world.heal();
+            // An earlier request may still be on its way.
+            for _ in 0..3 {
+                world.run_for(10 * SECOND);
+                names.into_iter().for_each(|name| update(&mut world, name, Update::Release));
+            }
+            let problems = world.conclude().problems;
+            assert!(problems.is_empty(), "seed {seed}: {:#?}", &problems[..problems.len().min(3)]);
+        }
+    }
+}

@@ -12,15 +12,17 @@ use stencil_protocol::status::DrainState;
 use stencil_protocol::{CheckpointId, JobId, MachineName};
 
 use super::judge::could_leave;
+use super::sharing::can_save;
 use crate::State;
-use crate::leader::{Clock, Jobs, Output, Registry};
-use crate::state::{Exclusion, Job};
+use crate::leader::{Clock, Jobs, Output, Proposal, Registry};
+use crate::state::{Exclusion, Job, JobOp};
 
 #[derive(Default)]
 pub struct Drains {
     /// The checkpoints that were pending while a drained machine had ranks. Its workers may still be
     /// writing them after their partitions have gone.
     writing: BTreeMap<MachineName, BTreeMap<JobId, CheckpointId>>,
+    requeue: Proposal,
 }
 
 /// What a drain is judged by.
@@ -34,7 +36,8 @@ pub struct View<'a> {
 }
 
 /// The machines that the log should name as leaving, if it names others.
-pub fn newly_leaving(View { state, registry, now, .. }: View) -> Option<BTreeSet<MachineName>> {
+pub fn newly_leaving(view: View) -> Option<BTreeSet<MachineName>> {
+    let View { state, registry, inventory, jobs, now } = view;
     let excluded_as = |how| state.excluded.iter().filter(move |it| *it.1 == how).map(|it| it.0);
     let logged = BTreeSet::from_iter(excluded_as(Exclusion::Leaving));
     let mut leaving = BTreeSet::from_iter(registry.leaving());
@@ -43,14 +46,18 @@ pub fn newly_leaving(View { state, registry, now, .. }: View) -> Option<BTreeSet
         |it: &&MachineName| registry.node_conn(it).is_none() && !registry.is_silent(it, now.ms);
     leaving.extend(logged.iter().copied().filter(may_return));
     excluded_as(Exclusion::Drained).for_each(|it| _ = leaving.remove(it));
-    (leaving != logged).then(|| leaving.into_iter().cloned().collect())
+    // Drained machines take no copies. So if too few would be left, the stuck jobs save first.
+    let staying = inventory.staying().filter(|it| !leaving.contains(it)).take(COPIES).count();
+    let saves = |job: &Job| can_save(state, jobs, job) && is_stuck(view, job);
+    let is_put_off = (1..COPIES).contains(&staying) && state.live.values().any(saves);
+    (leaving != logged && !is_put_off).then(|| leaving.into_iter().cloned().collect())
 }
 
 impl Drains {
-    /// Lifts the throttles while a drain is under way, and dismisses the leaving nodes that can do no
-    /// more. Call it at each heartbeat.
+    /// Has the jobs save that cannot move off leaving machines, lifts the throttles while workers wait
+    /// for a save or a drain, and dismisses the leaving nodes that can do no more. Call it at each heartbeat.
     pub fn review(&mut self, view: View, out: &mut Output) {
-        let View { state, registry, .. } = view;
+        let View { state, registry, jobs, .. } = view;
         let drained = state.drained().filter(|it| registry.node_conn(it).is_some());
         let (drained, mut earlier) = (Vec::from_iter(drained), std::mem::take(&mut self.writing));
         for &machine in &drained {
@@ -60,15 +67,29 @@ impl Drains {
                 .extend(working.filter_map(|it| Some((it.id, it.checkpoints.manifest.pending()?))));
             self.writing.insert(machine.clone(), writing);
         }
+        let stuck = state.live.values().filter(|job| is_stuck(view, job));
+        let (saving, stuck): (Vec<_>, Vec<_>) = stuck.partition(|job| can_save(state, jobs, job));
+        let may_propose = out.is_applied(self.requeue);
+        for job in saving.into_iter().filter(|job| may_propose && job.allocation.stop.is_none()) {
+            let reason = "it cannot do without a machine that is stopping".into();
+            self.requeue = out.propose_for_job(job, JobOp::Requeue { reason });
+        }
         let is_under_way = |it: &&MachineName| {
             matches!(self.state_of(view, it), DrainState::Working | DrainState::Copying)
         };
-        let stuck = if drained.is_empty() { Vec::new() } else { stuck_jobs(view, out) };
         let leaving = registry.leaving().filter(|it| state.is_drained(it));
         let (done, busy): (Vec<_>, Vec<_>) =
             leaving.partition(|it| self.may_stop(view, it, &stuck));
         registry.tell_nodes(out, done.into_iter().map(|it| (it.clone(), ToNode::MayStop)));
-        if !busy.is_empty() || drained.iter().any(is_under_way) {
+        // A worker that ran native code is restarted only once its job's pending checkpoint is saved.
+        let is_save_awaited = |job: &Job| {
+            job.checkpoints.manifest.pending().is_some()
+                && (job.allocation.stop.is_some() || registry.restarting().next().is_some())
+        };
+        if state.live.values().any(is_save_awaited)
+            || !busy.is_empty()
+            || drained.iter().any(is_under_way)
+        {
             registry.node_conns().for_each(|conn| out.tell_node(conn, ToNode::Hurry));
         }
     }
@@ -93,11 +114,12 @@ impl Drains {
     }
 
     /// Whether the machines that stay have taken over all that they can from a leaving one.
-    fn may_stop(&self, view: View, machine: &MachineName, stuck: &[JobId]) -> bool {
+    fn may_stop(&self, view: View, machine: &MachineName, stuck: &[&Job]) -> bool {
         let View { state, inventory, now, .. } = view;
         let staying = inventory.staying().take(COPIES).count();
-        let is_moving =
-            |job: &Job| job.allocation.has_ranks_on(machine) && !stuck.contains(&job.id);
+        let is_moving = |job: &Job| {
+            job.allocation.has_ranks_on(machine) && stuck.iter().all(|it| it.id != job.id)
+        };
         let is_needed = state.live.values().any(is_moving)
             || inventory
                 .relies_on(machine, inventory.takers().take(COPIES).count(), |id| state.owner(id))
@@ -115,16 +137,14 @@ impl Drains {
     }
 }
 
-/// The jobs that cannot move off the leaving machines: they wait, or would not fit on the rest.
-fn stuck_jobs(View { state, registry, jobs, .. }: View, out: &Output) -> Vec<JobId> {
-    let is_stuck = |job: &&Job| {
-        let Some(led) = jobs.get(job.id) else { return false };
-        let stays = |it: &MachineName| !state.is_drained(it);
-        let is_at_rest = led.ranks.is_steady(job, out) || !job.run.placed;
-        registry.leaving().any(|it| job.allocation.has_ranks_on(it))
-            && (!job.waiting.is_empty()
-                || led.needs().lacks_workers
-                || (is_at_rest && !could_leave(state, registry, jobs, job, &stays)))
-    };
-    state.live.values().filter(is_stuck).map(|job| job.id).collect()
+/// Whether a job cannot move off the leaving machines: it waits, or would not fit on the rest.
+fn is_stuck(View { state, registry, jobs, .. }: View, job: &Job) -> bool {
+    let Some(led) = jobs.get(job.id) else { return false };
+    let stays = |it: &MachineName| !state.is_drained(it) && !registry.is_leaving(it);
+    let is_at_rest = led.ranks.is_sound() || !job.run.placed;
+    job.allocation.iter().any(|(_, rank)| registry.is_leaving(&rank.info.name.machine))
+        && (!job.waiting.is_empty()
+            || job.allocation.stop.is_some()
+            || led.needs().lacks_workers
+            || (is_at_rest && !could_leave(state, registry, jobs, job, &stays)))
 }

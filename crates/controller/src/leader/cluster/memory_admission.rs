@@ -1,8 +1,9 @@
 //! Decides about a job that has declared more state than its workers may hold.
 //!
 //! The state machine has stopped sequencing it (`Job::unadmitted`). If other workers could hold
-//! it, it goes back to the queue. If the cluster never could, it is refused.
+//! it, it saves and goes back to the queue. If the cluster never could, it is refused.
 
+use std::borrow::Borrow;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
@@ -67,31 +68,36 @@ impl MemoryAdmission {
                 return;
             }
             JobOp::Fail(refusal(declared, &best))
-        } else if !job.is_running() {
+        } else if !job.is_running() || job.allocation.stop.is_some() {
             return;
         } else {
             let reason =
                 format!("its workers cannot hold the {} that it declares", size(declared.bytes));
-            JobOp::Suspend { reason }
+            JobOp::Requeue { reason }
         };
         self.proposal = out.propose_for_job(job, op);
     }
 }
 
 /// `idle` in an order in which the first `wanted` can hold `job`, if there is one.
-pub fn arrange(job: &Job, idle: &[WorkerInfo], wanted: usize) -> Option<Vec<WorkerInfo>> {
+pub fn arrange<W: Borrow<WorkerInfo> + Clone>(
+    job: &Job,
+    idle: &[W],
+    wanted: usize,
+) -> Option<Vec<W>> {
     let declared = Footprint::of(&job.history.head_structure);
     // As in a rollback, lists hold up only a job that would have fewer workers than before.
-    let fits = |workers: &[WorkerInfo]| {
+    let fits = |workers: &[W]| {
         declared.fits(memories(workers))
-            && (wanted >= job.allocation.strength || job.would_hold_lists(workers.iter(), 0))
+            && (wanted >= job.allocation.strength
+                || job.would_hold_lists(workers.iter().map(W::borrow), 0))
     };
     if fits(idle.get(..wanted)?) {
         return Some(idle.to_vec());
     }
     let mut sorted = roomiest(idle.to_vec(), idle.len());
     // In order of name, so that one machine's workers get neighbouring partitions.
-    sorted[..wanted].sort_by(|a, b| a.name.cmp(&b.name));
+    sorted[..wanted].sort_by(|a, b| a.borrow().name.cmp(&b.borrow().name));
     fits(&sorted[..wanted]).then_some(sorted)
 }
 
@@ -129,14 +135,14 @@ pub fn largest_share(job: &Job, ranks: &Ranks, these: &BTreeSet<RankId>) -> u64 
     these.iter().map(|&rank| planner.held(rank)).max().unwrap_or(0)
 }
 
-fn roomiest(mut workers: Vec<WorkerInfo>, count: usize) -> Vec<WorkerInfo> {
-    workers.sort_by_key(|worker| Reverse(worker.memory_bytes));
+fn roomiest<W: Borrow<WorkerInfo>>(mut workers: Vec<W>, count: usize) -> Vec<W> {
+    workers.sort_by_key(|worker| Reverse(worker.borrow().memory_bytes));
     workers.truncate(count);
     workers
 }
 
-fn memories(workers: &[WorkerInfo]) -> impl Iterator<Item = u64> {
-    workers.iter().map(|worker| worker.memory_bytes)
+fn memories(workers: &[impl Borrow<WorkerInfo>]) -> impl Iterator<Item = u64> {
+    workers.iter().map(|worker| worker.borrow().memory_bytes)
 }
 
 fn refusal(declared: Footprint, workers: &[WorkerInfo]) -> Failure {

@@ -79,6 +79,8 @@ pub struct Registry {
     /// The workers that were told to leave an assignment, and when, until they say that they have.
     /// One whose task goes on ends itself, which would roll back any job that had been given it.
     vacating: BTreeMap<ConnId, (Assignment, u64)>,
+    /// When each worker was last told so.
+    dismissed_ms: BTreeMap<WorkerName, u64>,
     /// When a worker last came or went.
     changed_ms: u64,
 }
@@ -331,12 +333,32 @@ impl Registry {
 
     /// The usable workers that may be given work, and that no job holds.
     pub fn idle<'a>(&'a self, state: &'a State) -> impl Iterator<Item = &'a WorkerInfo> {
-        let is_free = |name: &&WorkerName| {
-            state.holder(name).is_none() && !state.excluded.contains_key(&name.machine)
-        };
+        let is_free =
+            |it: &&WorkerInfo| state.holder(&it.name).is_none() && self.takes_work(state, it);
         let has_left =
             |it: &&WorkerInfo| self.session(it).is_some_and(|c| !self.vacating.contains_key(&c));
-        self.sessions.keys().filter(is_free).filter_map(|name| self.usable(name)).filter(has_left)
+        self.all_usable().filter(is_free).filter(has_left)
+    }
+
+    /// Whether its machine is not excluded, nor about to be.
+    pub fn takes_work(&self, state: &State, worker: &WorkerInfo) -> bool {
+        !state.excluded.contains_key(&worker.name.machine) && !self.is_leaving(&worker.name.machine)
+    }
+
+    pub fn is_leaving(&self, machine: &MachineName) -> bool {
+        self.node(machine).is_some_and(|node| node.conn.is_some() && node.is_leaving)
+    }
+
+    /// The workers that have left a job, and must be restarted before they are idle.
+    pub fn restarting(&self) -> impl Iterator<Item = &WorkerInfo> {
+        self.used
+            .keys()
+            .filter_map(|(name, run)| self.listed(name).filter(|it| it.incarnation == *run))
+    }
+
+    /// How long ago a job last let this worker go.
+    pub fn rested_ms(&self, worker: &WorkerInfo, now_ms: u64) -> u64 {
+        self.dismissed_ms.get(&worker.name).map_or(u64::MAX, |then_ms| now_ms - then_ms)
     }
 
     /// Tells a worker to leave an assignment. It is not idle until it [has](Self::on_left). One that
@@ -350,6 +372,7 @@ impl Registry {
     ) {
         if let Some(conn) = self.session(worker) {
             self.vacating.insert(conn, (from, now_ms));
+            self.dismissed_ms.insert(worker.name.clone(), now_ms);
             out.tell_worker(conn, ToWorker::Leave(from));
         }
     }

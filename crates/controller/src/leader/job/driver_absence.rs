@@ -1,11 +1,12 @@
-//! Suspends a job whose driver is gone, so that it does not keep its workers for ever.
+//! Has a job save, and then takes it off its workers: if it has been [stopped](Stop), or if its driver
+//! is gone, so that it does not keep them for ever.
 
 use stencil_model::StatementId;
 use stencil_protocol::client::{DRIVER_GRACE_DEFAULT_MS, InputFiles};
 
 use crate::State;
 use crate::leader::{Clock, Output, Proposal};
-use crate::state::{Job, JobOp, Op, Phase};
+use crate::state::{Job, JobOp, Op, Phase, Stop};
 
 /// Watches one job's driver. A driver that is frozen counts as gone, like one that has hung up.
 #[derive(Default)]
@@ -32,7 +33,8 @@ impl DriverAbsence {
     pub fn wants_checkpoint(&self, job: &Job) -> bool {
         let is_unsaved =
             |goal| job.history.base.statement < goal || job.checkpoints.is_provisional();
-        job.run.placed && self.goal.is_some_and(is_unsaved)
+        let stopped_at = job.allocation.stop.as_ref().map(|_| job.run.sequenced.statement);
+        job.run.placed && stopped_at.or(self.goal).is_some_and(is_unsaved)
     }
 
     /// Why a job keeps its workers although its driver's grace period is over.
@@ -43,7 +45,7 @@ impl DriverAbsence {
         )
     }
 
-    /// Wakes a suspended job whose driver is back. Returns for how long the driver has been gone, if it
+    /// Wakes a suspended job whose driver is there. Returns for how long the driver has been gone, if it
     /// is time to consider suspending the job.
     pub fn review(
         &mut self,
@@ -52,10 +54,14 @@ impl DriverAbsence {
         now: Clock,
         out: &mut Output,
     ) -> Option<u64> {
-        if job.drivers.key.is_none() || !out.is_applied(self.proposal) {
+        if job.drivers.key.is_none() && !job.is_held_by_user() || !out.is_applied(self.proposal) {
             return None;
         }
         let silence_ms = now.ms - *self.heard_ms.get_or_insert(now.ms);
+        if job.is_held_by_user() || job.is_running() && job.allocation.stop.is_some() {
+            self.goal = (silence_ms >= grace_ms(job, now)).then_some(job.committed.statement);
+            return (job.phase != Phase::Suspended).then_some(silence_ms);
+        }
         if silence_ms < grace_ms(job, now) || job.history.finished {
             self.goal = None;
             let is_wanted = (is_connected || job.history.finished) && !job.is_parked();
@@ -95,7 +101,11 @@ impl DriverAbsence {
         out: &mut Output,
     ) {
         if let Some(fate) = self.fate_of_work(state, job, can_save, may_release) {
-            let reason = format!("its driver has been gone for {} s; {fate}", silence_ms / 1000);
+            let reason = match &job.allocation.stop {
+                Some(Stop::ByUser) => format!("a user asked for it; {fate}"),
+                Some(Stop::ToRequeue(why)) => format!("{why}; {fate}"),
+                None => format!("its driver has been gone for {} s; {fate}", silence_ms / 1000),
+            };
             self.proposal = out.propose_for_job(job, JobOp::Suspend { reason });
         }
     }
@@ -118,6 +128,11 @@ impl DriverAbsence {
         if !self.wants_checkpoint(job) {
             return Some(format!("iteration {iteration} is saved"));
         }
+        // A driver that is there hands over its answers, and a user's job never repeats work.
+        if job.is_held_by_user() || job.allocation.stop.is_some() && can_save && self.goal.is_none()
+        {
+            return None;
+        }
         if !job.history.record.withheld().is_empty() {
             return Some(format!(
                 "data that it had fetched was not stored yet, so the job will repeat its work from \
@@ -126,10 +141,11 @@ impl DriverAbsence {
         }
         // Unsaved work can be done again, but that is worth it only if the workers are wanted.
         let is_queued = |other: &Job| other.phase == Phase::Queued && other.drivers.key.is_some();
-        (!can_save && state.live.values().any(is_queued)).then(|| {
+        let must_go = job.allocation.stop.is_some() || state.live.values().any(is_queued);
+        (!can_save && must_go).then(|| {
             format!(
-                "no checkpoint could be saved and another job needs its workers, so it will repeat \
-                 its work from iteration {iteration}"
+                "no checkpoint could be saved and it cannot keep its workers, so it will repeat its \
+                 work from iteration {iteration}"
             )
         })
     }

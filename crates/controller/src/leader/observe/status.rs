@@ -6,6 +6,7 @@ use stencil_protocol::CorrelatedLoss;
 use stencil_protocol::status::{ClusterStatus, CopyStatus, JobStatus, Process, Role, ScriptState};
 use stencil_protocol::status_snapshot::{Known, Map, StatusSnapshot};
 
+use super::why::own_reason;
 use crate::State;
 use crate::leader::cluster::drains::View;
 use crate::leader::{JobCoordinator, Leader};
@@ -148,6 +149,8 @@ impl Leader {
             return;
         };
         status.iterations = status.iterations.or(coordinator.driver.expected_iterations());
+        let waits = job.outcome().is_none() && (!job.is_running() || job.allocation.stop.is_some());
+        status.reason = waits.then(|| own_reason(job, coordinator, &self.out)).flatten();
         status.traffic = coordinator.traffic(job, &self.out);
         status.needs_input_files = coordinator.driver.is_saving_for_successor(job, self.now);
         if let Some(policy) =

@@ -117,6 +117,13 @@ pub fn own_reason(job: &Job, coordinator: &JobCoordinator, out: &Output) -> Opti
             "the job waits for the controllers' log, which has committed nothing for {} s",
             out.stalled_ms() / 1000
         ),
+        None if job.is_held_by_user() && !job.is_running() => {
+            format!("the job is suspended until `stencil release {}`", job.spec.name)
+        }
+        None if job.allocation.stop.is_some() => {
+            let trouble = job.checkpoints.why_not_saved().map(|why| format!("; {why}"));
+            format!("the job releases its workers once it has saved{}", trouble.unwrap_or_default())
+        }
         None if job.drivers.key.is_none() => "the job waits for its driver to start".into(),
         None if job.phase == Phase::Suspended => {
             "the job is suspended, since its driver is gone; run that again under the same \

@@ -7,6 +7,7 @@ mod attempt;
 mod exports;
 mod refuge;
 mod statements;
+mod updates;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -237,6 +238,8 @@ impl Job {
             needs_input_files: false,
             traffic: self.traffic,
             script,
+            priority: self.spec.priority,
+            reason: None,
         }
     }
 
@@ -250,8 +253,9 @@ impl Job {
             JobOp::Reserve(_) => {}
             JobOp::Suspend { reason } => self.suspend(reason, cx),
             JobOp::MakeWay { state_bytes } => self.make_way(state_bytes, cx),
-            JobOp::Wake if self.phase == Phase::Suspended => self.phase = Phase::Queued,
-            JobOp::Wake => {}
+            JobOp::Requeue { reason } => self.requeue(reason),
+            JobOp::Shrink(leaving) => self.shrink(leaving, cx),
+            JobOp::Wake => self.wake(),
             JobOp::Fitted(declared) => self.fitted = declared,
             JobOp::Fail(failure) => self.fail(failure, cx),
             JobOp::DriverFailed { key, why } if key == self.drivers.key => {

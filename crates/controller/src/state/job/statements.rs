@@ -181,6 +181,7 @@ impl Job {
             let asked = &self.spec;
             self.spec = JobSpec {
                 workers: asked.workers.or(spec.workers),
+                priority: if asked.priority == 0 { spec.priority } else { asked.priority },
                 spares: asked.spares.max(spec.spares),
                 iterations: asked.iterations.or(spec.iterations),
                 checkpoint_every_ms: asked.checkpoint_every_ms.or(spec.checkpoint_every_ms),

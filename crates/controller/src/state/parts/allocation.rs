@@ -18,6 +18,15 @@ pub(crate) struct Rank {
     pub left: Option<Position>,
 }
 
+/// Why a job orders no more work. Once it has saved, it releases its workers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Stop {
+    /// It then stays out of the queue until it is released.
+    ByUser,
+    /// It then returns to the queue. This is the reason.
+    ToRequeue(String),
+}
+
 /// Ranks and spares. They are held by name, so a worker that restarts is kept for its job.
 #[readonly::make]
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,8 +39,11 @@ pub(crate) struct Allocation {
     pub next: RankId,
     /// The cores of ranks and spares.
     pub cores: u32,
-    /// How many ranks it asked for or else started with, and so grows back to. Zero until it has run.
+    /// How many ranks it asked for, or else started with and has not given to other jobs, and so grows
+    /// back to. Zero until it has run.
     pub strength: usize,
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub stop: Option<Stop>,
 }
 
 impl Allocation {
@@ -97,6 +109,15 @@ impl Allocation {
     /// Lets a job that has started on fewer ranks grow to this many.
     pub fn aim_for(&mut self, ranks: usize) {
         self.strength = self.strength.max(ranks);
+    }
+
+    /// Has a job that has run grow back to this many ranks, and no more.
+    pub fn set_strength(&mut self, ranks: usize) {
+        self.strength = if self.strength > 0 { ranks } else { 0 };
+    }
+
+    pub fn set_stop(&mut self, stop: Option<Stop>) {
+        self.stop = stop;
     }
 
     /// Does nothing if a rank has that name.

@@ -1,6 +1,9 @@
 //! Applies a logged change of placement, and orders each rank that it touches to make its part.
 
+use std::collections::BTreeSet;
+
 use stencil_placement::{Patches, Routes, SharePatch};
+use stencil_protocol::RankId;
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::{Order, Patch};
 use stencil_template::Halos;
@@ -44,6 +47,17 @@ impl Job {
         self.close_batch(batch);
         self.note_patch(plan.moves.len(), reason, cx);
         true
+    }
+
+    /// Has the job do without these ranks. If they have shares, a patch must take them out.
+    pub fn shrink(&mut self, leaving: BTreeSet<RankId>, cx: &mut Applying) {
+        let kept = self.allocation.staying().filter(|it| !leaving.contains(&it.0)).count();
+        if kept > 0 && self.spec.workers.is_none() {
+            self.allocation.set_strength(self.allocation.strength.min(kept));
+        }
+        if kept > 0 && !self.run.placed {
+            leaving.into_iter().for_each(|rank| self.release(rank, cx));
+        }
     }
 
     /// Moves partitions off the ranks that a new field would overfill. Workers allocate a field only

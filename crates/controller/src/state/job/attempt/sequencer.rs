@@ -77,6 +77,7 @@ impl Job {
     fn is_paused(&self) -> bool {
         self.is_paused_for_export()
             || self.is_paused_for_save()
+            || self.allocation.stop.is_some()
             || self.is_at_last_export()
             || self.files.inputs() == InputFiles::AwaitDriver
             || self.is_ledger_full()
