@@ -23,9 +23,9 @@ class Cluster:
         jobs.sort(key=lambda it: it["state"] not in ("finished", "failed", "cancelled"))
         return {it["name"]: it for it in jobs}
 
-    def suspend(self, name: str, *, wait: bool = True, key: str | None = None) -> None:
-        """Has a job save and release its workers. It stays out of the queue until `release`."""
-        venue.reports(self._folder, "suspend", name, no_wait=None if wait else True, key=key)
+    def suspend(self, name: str, *, key: str | None = None) -> None:
+        """Returns once a job has saved and released its workers. It waits for `release`."""
+        venue.reports(self._folder, "suspend", name, key=key)
 
     def release(self, name: str, *, key: str | None = None) -> None:
         """Lets a suspended job continue."""

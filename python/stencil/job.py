@@ -61,7 +61,7 @@ class Job(JobCore):
         reference: Run in one process with no scheduler, which defines the right answer.
         workers: How many workers to wait for; by default all that no other job wants.
         spares: How many more to hold idle, to replace lost ones.
-        priority: A job of higher priority starts first, and takes workers from those of lower.
+        priority: A job of higher priority starts first, and does not shrink for a lower one.
         iterations: How many iterations to expect, for `stencil status`.
         checkpoint_every: Seconds between checkpoints; by default chosen from their measured cost.
         work_lost_max: The most seconds of work that a failure may undo, whatever that costs.

@@ -123,14 +123,16 @@ def test_a_wrong_request_changes_nothing(lab: Lab) -> None:
     assert (job["state"], len(job["workers"]), job["priority"]) == ("running", 2, 0)
 
 
-def test_a_scripts_priority_preempts_a_job_that_cannot_shrink(lab: Lab) -> None:
-    lab.submit("long", 200, "--workers", 4)
+def test_a_script_of_higher_priority_overtakes_the_queue(lab: Lab) -> None:
+    lab.submit("long", 200, "--priority", 1)
     lab.reach("long")
+    lab.submit("lower", 10, "--workers", 1)
+    wait_for(lambda: "until other jobs free" in lab.cluster.run("jobs")[0])
     with stencil.Job("urgent", cluster=lab.cluster.folder, workers=2, priority=1) as job:
         assert job.grid((8,), (2,)).field("u", 1.0).sum() == 8
-        lab.reach("long", "queued")
+        assert lab.jobs.jobs()["lower"]["state"] == "queued"
     lab.finish("long")
-    lab.assert_no_step_lost("long")
+    lab.finish("lower")
 
 
 def test_a_notice_on_a_full_cluster_loses_no_step(lab: Lab) -> None:

@@ -42,8 +42,7 @@ def reports(
 ) -> list[dict[str, Any]]:
     """Runs a `stencil` command, and returns what it prints. An option is left out if it is None."""
     options["cluster"] = os.fspath(cluster) if cluster else None
-    flags = [(f"--{name.replace('_', '-')}", it) for name, it in options.items() if it is not None]
-    given = [flag if it is True else f"{flag}={it}" for flag, it in flags]
+    given = [f"--{name}={it}" for name, it in options.items() if it is not None]
     command = [sys.executable, "-P", "-m", "stencil", verb, "--json", *given, "--", *words]
     done = subprocess.run(command, capture_output=True, text=True, check=False)
     if done.returncode:

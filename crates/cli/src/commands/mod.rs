@@ -90,7 +90,7 @@ pub(crate) enum Command {
     /// Take up a failed job again, from its last checkpoint
     Retry(requests::ForJob),
     /// Have a job save and release its workers, until `release`
-    Suspend(suspend::Suspend),
+    Suspend(requests::ForJob),
     /// Let a suspended job continue
     #[command(visible_alias = "continue")]
     Release(requests::ForJob),

@@ -37,7 +37,7 @@ pub(crate) struct Args {
     /// Wait for this many workers and use no more [default: all that no other job wants]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     workers: Option<u32>,
-    /// A job of higher priority starts first, and takes workers from those of lower
+    /// A job of higher priority starts first, and does not shrink for a lower one
     #[arg(long, value_name = "N", default_value_t = 0, allow_negative_numbers = true)]
     priority: i32,
     /// Hold this many more workers idle, to replace lost ones

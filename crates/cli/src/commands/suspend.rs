@@ -13,44 +13,29 @@ use crate::{Context, Error, Result};
 const POLL_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
-pub(crate) struct Suspend {
-    #[command(flatten)]
-    target: ForJob,
-    /// Return at once, and not when the job has saved
-    #[arg(long)]
-    no_wait: bool,
-}
-
-#[derive(clap::Args)]
 pub(crate) struct Set {
     #[command(flatten)]
     target: ForJob,
     /// Run on this many workers, or on `all` that no other job wants
     #[arg(long, value_name = "N", value_parser = workers, required_unless_present = "priority")]
     workers: Option<Workers>,
-    /// A job of higher priority starts first, and takes workers from those of lower
+    /// A job of higher priority starts first, and does not shrink for a lower one
     #[arg(long, value_name = "N", allow_negative_numbers = true)]
     priority: Option<i32>,
 }
 
-pub(crate) fn suspend(Suspend { target, no_wait }: Suspend, context: &Context) -> Result<()> {
+/// Returns once the job has saved, unless it ends or is released first.
+pub(crate) fn suspend(target: ForJob, context: &Context) -> Result<()> {
     send(&target, Update::Suspend, "saves, and then releases its workers", context)?;
-    let (cluster, name, mut said) = (target.job.cluster.connect()?, &target.job.name, None);
-    if no_wait {
-        return Ok(());
-    }
+    let (cluster, name) = (target.job.cluster.connect()?, &target.job.name);
     loop {
         let status = cluster.status_with_leader().map_err(Error::unknown)?;
-        match status.named_jobs().into_iter().find(|job| job.name == *name) {
-            Some(job) if job.state == JobState::Suspended || job.reason.is_none() => {
-                context.note(format_args!("{name} is {}.", words::state(&job.state)));
-                return Ok(());
-            }
-            Some(job) if said.replace(job.reason.clone()).is_some_and(|it| it != job.reason) => {
-                job.reason.iter().for_each(|reason| context.note(reason));
-            }
-            _ => std::thread::sleep(POLL_EVERY),
+        let job = status.named_jobs().into_iter().find(|job| job.name == *name);
+        if let Some(job) = job.filter(|it| it.state == JobState::Suspended || it.reason.is_none()) {
+            context.note(format_args!("{name} is {}.", words::state(&job.state)));
+            return Ok(());
         }
+        std::thread::sleep(POLL_EVERY);
     }
 }
 

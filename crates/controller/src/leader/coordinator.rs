@@ -107,6 +107,12 @@ impl Jobs {
         self.coordinators.get(&id)
     }
 
+    /// Whether a running job could save its work if it stopped now.
+    pub fn can_save(&self, state: &State, job: &Job) -> bool {
+        let is_able = |it: &JobCoordinator| it.checkpoints.can_save(state, job) && !it.is_stalled();
+        job.waiting.is_empty() && self.get(job.id).is_some_and(is_able)
+    }
+
     /// A job's coordinator, to be changed. The job is then settled at the next poll.
     pub fn touch(&mut self, id: JobId) -> &mut JobCoordinator {
         self.dirty.insert(id);

@@ -150,7 +150,7 @@ pub enum JobOp {
     Spread(CheckpointId, BTreeSet<CorrelatedLoss>),
     /// Order no more work, so that the job can save, release its workers and return to the queue.
     Requeue { reason: String },
-    /// Do without these ranks. If they have shares, a patch follows.
+    /// Do without these ranks. If they had shares, a patch has taken them out.
     Shrink(BTreeSet<RankId>),
     /// The job's saves have taken this long.
     Timed(SaveTimings),

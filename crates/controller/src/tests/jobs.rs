@@ -234,11 +234,10 @@ fn an_update_is_confirmed_only_once_logged_and_is_applied_once() {
 }
 
 #[test]
-fn a_job_that_cannot_save_is_neither_suspended_nor_preempted() {
+fn a_job_that_cannot_save_is_not_suspended() {
     let (mut world, mut driver) = running(2, |spec| spec.workers = Some(2));
     let Reply::Refused(refusal) = world.ask(update(9001, Update::Suspend)) else { panic!() };
     assert!(refusal.to_string().contains("fewer than three machines"));
-    let _urgent = Driver::open(&mut world, JobSpec { priority: 1, ..sized("urgent", 1) }, 2);
     driver.run(&mut world, 5000);
     driver.finish(&mut world);
     assert_eq!(world.rollbacks("job"), []);

@@ -525,11 +525,11 @@ fn a_job_shrinks_only_as_far_as_its_memory_allows_and_not_in_vain() {
     let mut small = Driver::open(&mut world, spec("small"), 2);
     long.run(&mut world, 3000);
     assert_eq!(sizes(&mut world, ["long", "large", "small"]), [5, 0, 0]);
-    assert!(world.job("small").reason.unwrap().contains("behind one that came first"));
+    assert!(world.job("small").reason.unwrap().contains("behind another"));
     resize(&mut world, "large", 1).unwrap();
     long.run(&mut world, 3000);
     assert_eq!(sizes(&mut world, ["long", "large", "small"]), [3, 1, 1]);
-    assert!(resize(&mut world, "long", 2).unwrap_err().contains("at least 3 workers"));
+    assert!(resize(&mut world, "long", 2).unwrap_err().contains("more workers than 2"));
     small.finish(&mut world);
     long.finish(&mut world);
     assert_eq!(world.rollbacks("long"), []);

@@ -92,7 +92,7 @@ pub struct JobSpec {
     /// never depend on it. If `None`, it is chosen for each kernel from the measured delay.
     #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
     pub ghost_zones: Option<u32>,
-    /// A job of higher priority starts first, and takes workers from those of lower.
+    /// A job of higher priority starts first, and does not shrink for a lower one.
     #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
     pub priority: i32,
 }

@@ -1,4 +1,4 @@
-//! Jobs that share a cluster: they shrink, grow, are suspended and are preempted, and lose no step.
+//! Jobs that share a cluster: they shrink, grow and are suspended, and lose no step.
 
 use stencil_protocol::client::{Request, Update};
 use stencil_protocol::status::{JobState, JobStatus};
@@ -172,17 +172,17 @@ fn a_suspended_job_saves_first_and_stays_so_under_another_leader() {
 }
 
 #[test]
-fn a_job_of_higher_priority_preempts_one_that_cannot_shrink() {
+fn the_queue_goes_by_priority() {
     let mut world = slow_cluster(0, 4);
-    world.add_job(unsaved(NAME, Some(4), 0), ring(8, 600), false);
-    await_job(&mut world, NAME, |it| it.iteration.0 > 20);
-    world.add_job(unsaved("urgent", Some(3), 0), ring(3, 100), false);
-    world.run_for(3 * SECOND);
-    assert_eq!(job(&mut world, "urgent").unwrap().state, JobState::Queued);
-    update(&mut world, "urgent", Update::Set { workers: None, priority: Some(1) });
-    await_job(&mut world, "urgent", |it| it.state == JobState::Running);
-    await_job(&mut world, NAME, |it| it.state == JobState::Queued);
-    await_job(&mut world, NAME, |it| it.state == JobState::Running);
-    assert_no_step_lost(&world, JOB, 1);
+    world.add_job(unsaved(NAME, Some(4), 0), ring(8, 200), false);
+    await_job(&mut world, NAME, |it| it.iteration.0 > 5);
+    for (name, priority) in [("last", 0), ("second", 1), ("first", -1)] {
+        world.add_job(unsaved(name, Some(3), priority), ring(3, 100), false);
+        await_job(&mut world, name, |it| it.state == JobState::Queued);
+    }
+    update(&mut world, "first", Update::Set { workers: None, priority: Some(2) });
+    for name in ["first", "second", "last"] {
+        await_job(&mut world, name, |it| it.state == JobState::Running);
+    }
     conclude(world);
 }

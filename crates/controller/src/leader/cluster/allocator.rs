@@ -3,14 +3,13 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 
-use stencil_protocol::words::{count, list};
+use stencil_protocol::words::list;
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{MachineName, RankId, WorkerName};
 
 use super::memory_admission::{arrange, fill_vacancies, largest_share};
-use super::sharing::{Cost, Offer, Pool, are_peers};
+use super::sharing::{Pool, yields_to};
 use crate::State;
 use crate::leader::job::{Ranks, Topic};
 use crate::leader::{Clock, Jobs, Output, Proposal, Registry};
@@ -23,7 +22,7 @@ const REVIEW_MS: u64 = 1000;
 const DIRTY_REVIEW_MS: u64 = 50;
 /// A worker that a job has freed waits this long for the next member of an ensemble, before a running
 /// job grows onto it. It also waits for as long as it would take to get a share and give it back.
-const REST_MS: RangeInclusive<u64> = 5_000..=60_000;
+const REST_MS: u64 = 5_000;
 const THERE_AND_BACK_BYTES_PER_MS: u64 = 250_000;
 
 #[derive(Default)]
@@ -99,35 +98,47 @@ pub fn would_admit(
         wanted + spares <= workers.len() && arrange(job, workers, wanted).is_some()
     };
     let all = registry.undrained(state);
-    queued(state)
-        .into_iter()
-        .find(|job| fits(job, &all))
-        .is_some_and(|first| fits(first, &review.idle))
+    queued(state).find(|job| fits(job, &all)).is_some_and(|first| fits(first, &review.idle))
 }
 
 /// The jobs that wait for workers, in turn.
-fn queued(state: &State) -> Vec<&Job> {
+fn queued(state: &State) -> impl Iterator<Item = &Job> {
     let is_ready = |job: &&Job| job.drivers.key.is_some() && !job.exports.is_importing;
-    let mut queued = Vec::from_iter(unstarted(state).filter(is_ready));
+    let waits = |job: &&Job| job.phase == Phase::Queued && job.allocation.stop.is_none();
+    let mut queued = Vec::from_iter(state.live.values().filter(waits).filter(is_ready));
     queued.sort_by_key(|job| Reverse(job.spec.priority));
-    queued
+    queued.into_iter()
 }
 
-/// Those, and the jobs that are about to join them.
-fn unstarted(state: &State) -> impl Iterator<Item = &Job> {
-    let waits = |job: &&Job| job.phase == Phase::Queued && job.allocation.stop.is_none();
-    let has_driver = |job: &&Job| job.drivers.key.is_some() || job.drivers.submitted.is_some();
-    state.live.values().filter(waits).filter(has_driver)
+/// An equal share, among the jobs of its priority that named no number, of the `total` of workers
+/// less those that other jobs would keep. A job whose submitted driver is starting counts too.
+fn fair_share(state: &State, job: &Job, total: usize) -> f64 {
+    let is_active = |it: &&Job| {
+        it.phase != Phase::Suspended && (it.drivers.key.is_some() || it.drivers.submitted.is_some())
+    };
+    let others = state.live.values().filter(is_active).filter(|it| it.id != job.id);
+    let peers = others.clone().filter(|it| yields_to(it, job) && yields_to(job, it)).count();
+    let kept = others.filter(|it| !yields_to(it, job)).map(|it| it.allocation.iter().len());
+    total.saturating_sub(kept.sum()) as f64 / (1 + peers) as f64
+}
+
+/// Has a job give up those of its ranks that are claimed.
+fn shrink(job: &Job, pool: &Pool, jobs: &mut Jobs, out: &mut Output) -> Option<Proposal> {
+    let own = pool.claimed.iter().filter_map(|it| it.holder.filter(|it| it.0.id == job.id));
+    let (leaving, ranks) = (BTreeSet::from_iter(own.map(|it| it.1)), &mut jobs.touch(job.id).ranks);
+    if leaving.is_empty() || ranks.is_changing(out) {
+        return None;
+    }
+    if job.run.placed {
+        let mut patch = plan_allocation(job, ranks, leaving.clone(), Vec::new(), 0)?;
+        patch.reason = format!("the job gives up {} of its workers", leaving.len());
+        ranks.await_change(out.propose_for_attempt(job, AttemptOp::Patch(patch.into())));
+    }
+    Some(out.propose_for_job(job, JobOp::Shrink(leaving)))
 }
 
 fn running(state: &State) -> impl Iterator<Item = &Job> {
     state.live.values().filter(|job| job.is_running())
-}
-
-enum Queue {
-    Empty,
-    Blocked,
-    Admitted(Proposal),
 }
 
 /// One look at the idle workers.
@@ -141,49 +152,21 @@ struct Review<'a> {
 }
 
 impl Review<'_> {
-    /// Starts a queued job, or frees workers for the jobs that wait, or else lets a job grow.
+    /// Starts a queued job, or frees workers for the jobs that wait, or else lets a job grow. The queue
+    /// goes by priority and then by age, but a job that the cluster is too small for blocks no other.
     fn share(&mut self, jobs: &mut Jobs, out: &mut Output) -> Option<Proposal> {
         let Self { state, registry, now, .. } = *self;
         if registry.expects_fresh_worker(now.ms) {
             return None;
         }
-        let mut pool = Pool::new(state, registry, jobs);
-        for job in
-            running(state).filter(|job| job.unlike.is_empty() && job.allocation.stop.is_none())
-        {
-            let stalled = jobs.get(job.id).filter(|led| led.needs().lacks_workers);
-            let asked = job.spec.workers.map_or(0, |_| job.allocation.strength);
-            let lacking = asked.saturating_sub(job.allocation.staying().count())
-                + stalled.map_or(0, |led| led.ranks.absent().len().max(1));
-            if lacking > 0 {
-                let open = pool.open_to(job, Cost::Shrinking);
-                pool.claim(&open[..lacking.min(open.len())]);
-            }
-        }
-        match self.admit(&mut pool, jobs, out) {
-            Queue::Admitted(proposal) => Some(proposal),
-            Queue::Blocked => self.take_back(&pool.claimed, jobs, out),
-            Queue::Empty => {
-                self.take_back(&pool.claimed, jobs, out).or_else(|| self.expand(&pool, jobs, out))
-            }
-        }
-    }
-
-    /// By priority, and then first come, first served. A job that the cluster is too small for blocks
-    /// no other.
-    fn admit(&self, pool: &mut Pool, jobs: &mut Jobs, out: &mut Output) -> Queue {
-        let Self { state, registry, now, .. } = *self;
-        let (mut queue, mut all, mut is_behind) = (Queue::Empty, None, false);
+        let (mut pool, all) = (Pool::new(state, registry, jobs), registry.undrained(state));
+        let (total, mut is_first, mut is_behind) = (all.len(), true, false);
         for job in queued(state) {
             let (workers, spares) = self.demand(job);
-            let claim = (!is_behind).then(|| {
-                let waiting = unstarted(state).filter(|it| it.id >= job.id && are_peers(it, job));
-                let least = workers.unwrap_or_else(|| pool.fair_share(job, waiting.count()));
-                pool.claim_start(job, least..=workers.unwrap_or(usize::MAX), spares)
-            });
-            let claim = claim.flatten();
-            if let (Queue::Empty, Some(claim)) = (&queue, &claim)
-                && claim.iter().all(|it| it.cost == Cost::Nothing)
+            let share = (!is_behind).then(|| fair_share(state, job, total) as usize);
+            let claim = share.and_then(|share| pool.claim_start(job, (workers, spares), share));
+            if let Some(claim) =
+                claim.as_ref().filter(|it| is_first && it.iter().all(|it| it.is_idle))
             {
                 let mut workers = Vec::from_iter(claim.iter().map(|it| it.worker.clone()));
                 let spares = workers.split_off(workers.len() - spares);
@@ -192,12 +175,10 @@ impl Review<'_> {
                 let (proposal, it) = (out.propose_for_job(job, start), jobs.touch(job.id));
                 it.notices.set(Topic::Workers, None);
                 it.checkpoints.check_machines(job, registry.node_conns().len(), now, out);
-                return Queue::Admitted(proposal);
+                return Some(proposal);
             }
-            let all = all.get_or_insert_with(|| registry.undrained(state));
-            let total = all.len();
             let most = workers.unwrap_or(total.saturating_sub(spares));
-            let is_too_large = arrange(job, all, most).is_none();
+            let is_too_large = arrange(job, &all, most).is_none();
             let asked = workers.unwrap_or(1) + spares;
             let text = match asked > total {
                 true if job.allocation.strength == 0 => format!(
@@ -211,22 +192,19 @@ impl Review<'_> {
                 _ if is_too_large => {
                     "the job waits for workers with enough memory; add machines".into()
                 }
-                _ if claim.is_some() => {
-                    "the job is queued while other jobs hand over workers".into()
-                }
-                _ if is_behind => {
-                    "the job is queued for workers, behind one that came first or has \
-                                   a higher priority"
-                        .into()
-                }
+                _ if claim.is_some() => "the job is queued while others hand over workers".into(),
+                _ if is_behind => "the job is queued behind another that waits for workers".into(),
                 _ => "the job is queued until other jobs free the workers that it needs".into(),
             };
             jobs.touch(job.id).notices.set(Topic::Workers, now.has_heard_all().then_some(&text));
             if (asked <= total && !is_too_large) || !now.has_heard_all() {
-                (queue, is_behind) = (Queue::Blocked, claim.is_none());
+                (is_first, is_behind) = (false, claim.is_none());
             }
         }
-        queue
+        // Workers that are idle may still be looking for a new leader.
+        let mut holders = running(state).filter(|_| now.has_heard_all());
+        let shrunk = holders.find_map(|job| shrink(job, &pool, jobs, out));
+        shrunk.or_else(|| is_first.then(|| self.expand(&pool, total, jobs, out))?)
     }
 
     /// The workers and the spares that a queued job waits for. One that has run makes do with a
@@ -242,67 +220,23 @@ impl Review<'_> {
         (workers.map(|n| n.min(total.max(1))), spares)
     }
 
-    /// Has one of the jobs whose ranks are `claimed` give them up.
-    fn take_back(
+    /// Lets a job that named no number of workers grow to its share, onto idle ones that have rested.
+    fn expand(
         &mut self,
-        claimed: &[Offer],
+        pool: &Pool,
+        total: usize,
         jobs: &mut Jobs,
         out: &mut Output,
     ) -> Option<Proposal> {
-        // Workers that are idle may still be looking for a new leader.
-        let claimed = if self.now.has_heard_all() { claimed } else { &[] };
-        // A preemption may free so many workers that no other job need shrink.
-        if let Some((job, _)) =
-            claimed.iter().find(|it| it.cost == Cost::Preemption).and_then(|it| it.holder)
-        {
-            let reason = "a job of higher priority needs its workers".into();
-            return Some(out.propose_for_job(job, JobOp::Requeue { reason }));
-        }
-        running(self.state).find_map(|job| {
-            let own = claimed.iter().filter_map(|it| it.holder.filter(|it| it.0.id == job.id));
-            let leaving =
-                Some(BTreeSet::from_iter(own.map(|it| it.1))).filter(|it| !it.is_empty())?;
-            let ranks = &mut jobs.touch(job.id).ranks;
-            if ranks.is_changing(out) {
-                self.must_repeat = true;
-                return None;
-            }
-            let patch = match job.run.placed {
-                true => Some(plan_allocation(job, ranks, leaving.clone(), Vec::new(), 0)?),
-                false => None,
-            };
-            let reason = match job.spec.workers {
-                Some(_) => format!("it asks for {} fewer", count(leaving.len(), "worker")),
-                None => format!("it gives {} to other jobs", count(leaving.len(), "worker")),
-            };
-            let mut proposal = out.propose_for_job(job, JobOp::Shrink(leaving));
-            if let Some(patch) = patch {
-                let patch = Box::new(PlannedPatch { reason, ..patch });
-                proposal = out.propose_for_attempt(job, AttemptOp::Patch(patch));
-            }
-            ranks.await_change(proposal);
-            Some(proposal)
-        })
-    }
-
-    /// Of the jobs that named no number of workers, those of the highest priority share the idle ones.
-    fn expand(&mut self, pool: &Pool, jobs: &mut Jobs, out: &mut Output) -> Option<Proposal> {
         let Self { state, registry, now, .. } = *self;
-        let may_grow = |job: &&Job| job.spec.workers.is_none() && job.allocation.stop.is_none();
-        let first = running(state).filter(may_grow).max_by_key(|job| job.spec.priority)?;
-        let size = |job: &Job| job.allocation.staying().count();
-        let mut peers =
-            Vec::from_iter(running(state).filter(may_grow).filter(|it| are_peers(it, first)));
-        peers.sort_by_key(|job| size(job));
-        let idle = pool.open_to(first, Cost::Nothing);
-        let rested_ms = idle.iter().map(|it| registry.rested_ms(it.worker, now.ms)).max()?;
-        let share = peers.iter().fold(idle.len(), |all, job| all + size(job)).div_ceil(peers.len());
-        peers.into_iter().find_map(|job| {
-            let ranks = &mut jobs.touch(job.id).ranks;
-            let moving_ms =
-                ranks.state_bytes() / size(job).max(1) as u64 / THERE_AND_BACK_BYTES_PER_MS;
-            let is_due = rested_ms >= (REST_MS.start() + moving_ms).min(*REST_MS.end());
-            let more = if is_due { share.saturating_sub(size(job)) } else { 0 };
+        let mut growing = Vec::from_iter(running(state).filter(|it| it.allocation.stop.is_none()));
+        growing.sort_by_key(|job| (Reverse(job.spec.priority), job.allocation.iter().len()));
+        growing.into_iter().filter(|job| job.spec.workers.is_none()).find_map(|job| {
+            let (idle, ranks) = (pool.open_to(job, false), &mut jobs.touch(job.id).ranks);
+            let size = job.allocation.staying().count();
+            let moving_ms = ranks.state_bytes() / size.max(1) as u64 / THERE_AND_BACK_BYTES_PER_MS;
+            idle.iter().find(|it| registry.rested_ms(it.worker, now.ms) >= REST_MS + moving_ms)?;
+            let more = (fair_share(state, job, total).ceil() as usize).saturating_sub(size);
             self.idle = idle.iter().take(more).map(|it| it.worker.clone()).collect();
             self.step(job, ranks, true, out)
         })

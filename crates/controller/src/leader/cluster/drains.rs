@@ -12,7 +12,6 @@ use stencil_protocol::status::DrainState;
 use stencil_protocol::{CheckpointId, JobId, MachineName};
 
 use super::judge::could_leave;
-use super::sharing::can_save;
 use crate::State;
 use crate::leader::{Clock, Jobs, Output, Proposal, Registry};
 use crate::state::{Exclusion, Job, JobOp};
@@ -48,7 +47,7 @@ pub fn newly_leaving(view: View) -> Option<BTreeSet<MachineName>> {
     excluded_as(Exclusion::Drained).for_each(|it| _ = leaving.remove(it));
     // Drained machines take no copies. So if too few would be left, the stuck jobs save first.
     let staying = inventory.staying().filter(|it| !leaving.contains(it)).take(COPIES).count();
-    let saves = |job: &Job| can_save(state, jobs, job) && is_stuck(view, job);
+    let saves = |job: &Job| jobs.can_save(state, job) && is_stuck(view, job);
     let is_put_off = (1..COPIES).contains(&staying) && state.live.values().any(saves);
     (leaving != logged && !is_put_off).then(|| leaving.into_iter().cloned().collect())
 }
@@ -68,7 +67,7 @@ impl Drains {
             self.writing.insert(machine.clone(), writing);
         }
         let stuck = state.live.values().filter(|job| is_stuck(view, job));
-        let (saving, stuck): (Vec<_>, Vec<_>) = stuck.partition(|job| can_save(state, jobs, job));
+        let (saving, stuck): (Vec<_>, Vec<_>) = stuck.partition(|job| jobs.can_save(state, job));
         let may_propose = out.is_applied(self.requeue);
         for job in saving.into_iter().filter(|job| may_propose && job.allocation.stop.is_none()) {
             let reason = "it cannot do without a machine that is stopping".into();

@@ -2,11 +2,9 @@
 
 use stencil_protocol::MachineName;
 use stencil_protocol::client::{Moves, Refusal, Request, Update};
-use stencil_protocol::words::count;
 
 use super::allocator::plan_allocation;
-use super::memory_admission::fill_vacancies;
-use super::sharing::{can_save, workers_needed};
+use super::memory_admission::{arrange, fill_vacancies};
 use crate::State;
 use crate::leader::{Clock, Jobs, Registry};
 use crate::state::{Ask, Job, PlannedPatch};
@@ -24,8 +22,28 @@ pub fn judge(
         Request::Drain { ref machine, drained, .. } => {
             check_drain(state, registry, jobs, machine, drained, now)?;
         }
-        Request::Update { ref name, update, .. } => {
-            check_update(state, registry, jobs, state.live_job(name)?, update)?;
+        Request::Update { ref name, update: Update::Suspend, .. } => {
+            let job = state.live_job(name)?;
+            if job.run.placed && !jobs.can_save(state, job) {
+                let why = job.checkpoints.why_not_saved().unwrap_or("it waits for machines");
+                return Err(Refusal::Invalid(format!(
+                    "suspending `{name}` would lose work: {why}"
+                )));
+            }
+        }
+        Request::Update {
+            ref name, update: Update::Set { workers: Some(Some(n)), .. }, ..
+        } => {
+            let (job, all) = (state.live_job(name)?, registry.undrained(state));
+            if n == 0 || arrange(job, &all, n as usize).is_none() {
+                let why = match all.len() {
+                    has if has < n as usize => {
+                        format!("the cluster has {has} workers, and not {n}")
+                    }
+                    _ => format!("`{name}` needs more workers than {n} to hold its state"),
+                };
+                return Err(Refusal::Invalid(why));
+            }
         }
         Request::Open(_, ref spec) => {
             return state.check_made_name(spec).map(|()| Ask::Begin(request));
@@ -73,37 +91,6 @@ fn plan_move(state: &State, jobs: &Jobs, name: &str, moves: Moves) -> Result<Ask
     let (base, reason) = (job.placement.epoch(), "a user asked for it".into());
     let patch = PlannedPatch { base, plan, new_workers: Vec::new(), reason };
     Ok(Ask::Move { job: job.id, attempt: job.attempt, patch })
-}
-
-fn check_update(
-    state: &State,
-    registry: &Registry,
-    jobs: &Jobs,
-    job: &Job,
-    update: Update,
-) -> Result<(), Refusal> {
-    let (led, name) = (jobs.get(job.id), &job.spec.name);
-    let why = match update {
-        Update::Suspend if job.run.placed && !can_save(state, jobs, job) => {
-            let why = job.checkpoints.why_not_saved().unwrap_or("it waits for machines");
-            format!("the job `{name}` would lose work if it were suspended now: {why}")
-        }
-        Update::Set { workers: Some(Some(asked)), .. } => {
-            let mut memories =
-                Vec::from_iter(registry.undrained(state).iter().map(|it| it.memory_bytes));
-            memories.sort_by(|a, b| b.cmp(a));
-            let least = workers_needed(job, led.map_or(0, |it| it.ranks.state_bytes()), &memories);
-            match memories.len() {
-                most if (least..=most).contains(&(asked as usize)) => return Ok(()),
-                most => format!(
-                    "the job `{name}` needs at least {} to hold its state, and the cluster has {most}",
-                    count(least, "worker")
-                ),
-            }
-        }
-        _ => return Ok(()),
-    };
-    Err(Refusal::Invalid(why))
 }
 
 fn check_drain(

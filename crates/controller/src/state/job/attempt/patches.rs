@@ -49,7 +49,7 @@ impl Job {
         true
     }
 
-    /// Has the job do without these ranks. If they have shares, a patch must take them out.
+    /// Has the job do without these ranks. If they have shares, a patch takes them out.
     pub fn shrink(&mut self, leaving: BTreeSet<RankId>, cx: &mut Applying) {
         let kept = self.allocation.staying().filter(|it| !leaving.contains(&it.0)).count();
         if kept > 0 && self.spec.workers.is_none() {
