@@ -131,6 +131,7 @@ fn a_suspended_job_holds_no_workers_and_goes_on_from_its_checkpoint() {
 fn a_job_without_a_driver_saves_although_another_waits_unless_a_machine_is_lost() {
     for (has_hung_up, is_lost) in [(false, false), (true, false), (false, true), (true, true)] {
         let (mut world, driver) = running(3, |spec| {
+            spec.workers = Some(3);
             (spec.checkpoint_every_ms, spec.driver_grace_ms) = (Some(50_000), Some(1000));
         });
         if has_hung_up {
