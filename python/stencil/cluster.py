@@ -9,9 +9,9 @@ from stencil._driver import venue
 class Cluster:
     """Lists and steers the jobs of the cluster in `folder`, or else in `STENCIL_CLUSTER`.
 
-    Each method does what the `stencil` command of its name does. A request that raises `BadInput` or
-    `Refused` has changed nothing. After `OutcomeUnknown`, repeat it with the `key` that the error
-    gives, and it is applied once.
+    Each method does what the `stencil` command of its name does. A request that raises `BadInput`
+    or `Refused` has changed nothing. After `OutcomeUnknown`, repeat it with the `key` that the
+    error gives, and it is applied once.
     """
 
     def __init__(self, folder: str | os.PathLike[str] | None = None) -> None:

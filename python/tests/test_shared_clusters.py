@@ -18,10 +18,11 @@ def mix(u):
     time.sleep(0.005)
     u[1:-1] = np.sin(u[:-2] + 3 * u[2:]) + u[1:-1] / 2
 
-seed, least, gate = sys.argv[1:]
+seed, steps, gate = sys.argv[1:]
 with stencil.Job(checkpoint_every=600) as job:
-    u = job.grid((96,), (12,), periodic=True).field("u", np.random.default_rng(int(seed)).random(96))
-    for _ in job.steps(int(least)):
+    first = np.random.default_rng(int(seed)).random(96)
+    u = job.grid((96,), (12,), periodic=True).field("u", first)
+    for _ in job.steps(int(steps)):
         job.launch(mix, stencil.write(stencil.halo(u)))
     digest = hashlib.sha256(u.fetch().tobytes()).hexdigest()
     while not os.path.exists(gate):

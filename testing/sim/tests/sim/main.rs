@@ -20,6 +20,7 @@ mod rescue;
 mod restarts;
 mod scenarios;
 mod seeds;
+mod sharing;
 mod slow_machines;
 mod stragglers;
 mod stuck_tasks;

@@ -53,8 +53,8 @@ pub fn newly_leaving(view: View) -> Option<BTreeSet<MachineName>> {
 }
 
 impl Drains {
-    /// Has the jobs save that cannot move off leaving machines, lifts the throttles while workers wait
-    /// for a save or a drain, and dismisses the leaving nodes that can do no more. Call it at each heartbeat.
+    /// Has the jobs save that cannot move off leaving machines, lifts the throttles while a drain is
+    /// under way, and dismisses the leaving nodes that can do no more. Call it at each heartbeat.
     pub fn review(&mut self, view: View, out: &mut Output) {
         let View { state, registry, jobs, .. } = view;
         let drained = state.drained().filter(|it| registry.node_conn(it).is_some());
@@ -80,15 +80,7 @@ impl Drains {
         let (done, busy): (Vec<_>, Vec<_>) =
             leaving.partition(|it| self.may_stop(view, it, &stuck));
         registry.tell_nodes(out, done.into_iter().map(|it| (it.clone(), ToNode::MayStop)));
-        // A worker that ran native code is restarted only once its job's pending checkpoint is saved.
-        let is_save_awaited = |job: &Job| {
-            job.checkpoints.manifest.pending().is_some()
-                && (job.allocation.stop.is_some() || registry.restarting().next().is_some())
-        };
-        if state.live.values().any(is_save_awaited)
-            || !busy.is_empty()
-            || drained.iter().any(is_under_way)
-        {
+        if !busy.is_empty() || drained.iter().any(is_under_way) {
             registry.node_conns().for_each(|conn| out.tell_node(conn, ToNode::Hurry));
         }
     }
