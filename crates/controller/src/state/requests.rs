@@ -121,9 +121,7 @@ impl State {
             }
             Request::HeardFailure { job, is_driver, .. } => self.on_failure_heard(job, is_driver),
             Request::Update { name, update, .. } => {
-                let (id, mut outcome) = (self.live_job(&name)?.id, Ok(()));
-                self.change_job(id, cx, |job, _| outcome = job.update(update));
-                outcome?;
+                self.try_change_job(self.live_job(&name)?.id, cx, |job, _| job.update(update))?
             }
             Request::Retry(_, name) => self.retry(name, cx)?,
             Request::Drain { machine, drained: true, .. } => {
@@ -131,18 +129,11 @@ impl State {
             }
             Request::Drain { machine, .. } => drop(self.excluded.remove(&machine)),
             Request::Export { name, folder, how: when, umask, .. } => {
-                let mut outcome = Ok(());
-                if let Some(id) = self.shelved_as(&name) {
-                    self.change_shelved(id, |job| {
-                        outcome = job.want_export(key, folder, when, umask, cx)
-                    });
-                } else {
-                    let id = self.live_job(&name).map_err(|it| self.name_kept_job(&name, it))?.id;
-                    self.change_job(id, cx, |job, cx| {
-                        outcome = job.want_export(key, folder, when, umask, cx)
-                    });
-                }
-                outcome?;
+                let live = || self.live_job(&name).map_err(|it| self.name_kept_job(&name, it));
+                let id = self.shelved_as(&name).map_or_else(|| live().map(|job| job.id), Ok)?;
+                self.try_change_job(id, cx, |job, cx| {
+                    job.want_export(key, folder, when, umask, cx)
+                })?;
             }
             Request::Resume { spec, origin, driver, .. } => {
                 check_spec(&spec)?;
@@ -151,6 +142,21 @@ impl State {
             _ => {} // A leader logs no other kind.
         }
         Ok(Some(Answer::Accepted))
+    }
+
+    /// Makes a change that may be refused, to a job that is live or shelved.
+    fn try_change_job(
+        &mut self,
+        id: JobId,
+        cx: &mut Applying,
+        change: impl FnOnce(&mut Job, &mut Applying) -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
+        let mut outcome = Ok(());
+        match self.shelved(id) {
+            Some(_) => self.change_shelved(id, |job| outcome = change(job, cx)),
+            None => self.change_job(id, cx, |job, cx| outcome = change(job, cx)),
+        }
+        outcome
     }
 
     /// Makes a job that waits for its driver, which will have the workers load the export.
