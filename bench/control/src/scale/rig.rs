@@ -20,6 +20,7 @@ use crate::codec::{decode, encode};
 
 const DRIFT_MS: u64 = 500;
 
+#[allow(clippy::large_enum_variant, reason = "a box would add to the time that is measured")]
 pub enum Input {
     Entry(Vec<u8>),
     Node(ConnId, FromNode),
