@@ -46,7 +46,7 @@ pub struct Copysets {
     #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
     listed: Vec<Vec<Vec<u32>>>,
     #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
-    cuts: Cuts,
+    pub(crate) cuts: Cuts,
     /// How many machines at the end of `ring` hold nothing.
     #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
     outsiders: u32,
@@ -100,10 +100,10 @@ impl Copysets {
         (self.cuts.total_bytes() / self.ring.len() as u64).saturating_mul(ROOM_FOR_CHOICE)
     }
 
-    /// Into how many shards a worker cuts this field, if it has so many partitions.
-    pub(crate) fn shards(&self, field: FieldId) -> usize {
+    /// Into how many shards a worker cuts this bundle, if it has so many partitions.
+    pub(crate) fn shards(&self, bundle: &[FieldId]) -> usize {
         match self.listed.first() {
-            _ if !self.is_striped => self.cuts.shards(field),
+            _ if !self.is_striped => self.cuts.shards(bundle),
             Some(stripes) => stripes.len(),
             None => self.main_sets().len(),
         }

@@ -10,7 +10,7 @@ use stencil_protocol::{CheckpointId, CorrelatedLoss, JobId, MachineName, PackId,
 
 use crate::Copysets;
 
-/// For each field that was ever written, the checkpoint whose packs hold it.
+/// For the first field of each bundle, the checkpoint whose packs hold that bundle.
 type Sources = BTreeMap<FieldId, CheckpointId>;
 
 /// Set in the ids under which pages are stored, and in no checkpoint's.
@@ -18,7 +18,8 @@ const PAGES: u64 = 1 << 63;
 
 /// A job's saved checkpoint and the one in progress. It is part of the replicated state.
 ///
-/// A checkpoint writes only the fields marked since the one before, and inherits the rest. Ids only
+/// A checkpoint writes only the fields marked since the one before and those that shared their packs, and
+/// inherits the rest. Fields that share packs are a *bundle*, which goes by its first field's id. Ids only
 /// rise, and nothing is inherited except from the saved checkpoint. So a pack that the manifest has
 /// let go is never needed again, and even a deposed leader can safely order it deleted.
 ///
@@ -36,7 +37,7 @@ pub struct Manifest {
     sources: Sources,
     /// An earlier checkpoint that is kept whole, since the later ones have too few copies.
     fallback: Option<(CheckpointId, Sources)>,
-    /// The pending checkpoint, and the fields that it writes.
+    /// The pending checkpoint, and the bundles that it writes.
     pending: Option<(CheckpointId, BTreeSet<FieldId>)>,
     /// The fields written since the pending checkpoint, or else since the saved one.
     marked: BTreeSet<FieldId>,
@@ -64,6 +65,9 @@ pub struct Manifest {
     /// Whether workers cut the latest checkpoint into several pieces.
     #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
     is_in_pieces: bool,
+    /// How many orders have written each field since the latest checkpoint began.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    writes: BTreeMap<FieldId, u32>,
 }
 
 /// The place of a checkpoint's or a page's id in the one sequence from which both are taken.
@@ -76,32 +80,45 @@ pub(crate) fn without_page_bit(id: CheckpointId) -> CheckpointId {
 pub(crate) struct Sharding {
     /// In ascending order.
     shards: Vec<(PartitionId, ShardId)>,
-    /// For each shard, the machines that it was meant for, or that it had a choice of.
+    /// The machines that each worker's shards were meant for, or had a choice of.
     holders: Vec<Vec<MachineName>>,
     /// For each pack that was copied to other machines, its copyset and then those.
     repaired: BTreeMap<(ShardId, FieldId), Vec<MachineName>>,
-    /// The fields that were divided in other ways than this.
+    /// The bundles that were divided in other ways than this.
     #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
     others: Vec<(Vec<FieldId>, Sharding)>,
+    /// For each shard, its place in `holders`. Formats up to 5 list the holders of each shard instead.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    writers: Vec<u32>,
+    /// The other fields of each bundle, however it was divided.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    bundled: BTreeMap<FieldId, Vec<FieldId>>,
 }
 
 impl Sharding {
-    /// Cuts a rank's partitions into at most `count` more shards.
+    /// Cuts a rank's partitions into at most `count` more shards, and lists each for each bundle.
     fn add(
         &mut self,
         partitions: &[PartitionId],
         count: usize,
         holders: &[MachineName],
-        fields: &[FieldId],
+        bundles: &[Vec<FieldId>],
     ) -> Vec<Shard> {
-        let add = |part: &[PartitionId]| {
-            let id = ShardId(self.holders.len() as u32);
-            self.holders.push(holders.to_vec());
+        let mut shards = Vec::new();
+        for part in partitions.chunks(partitions.len().div_ceil(count)) {
+            let id = ShardId(self.writers.len() as u32);
+            self.writers.push(self.holders.len() as u32);
             self.shards.extend(part.iter().map(|&partition| (partition, id)));
-            let (partitions, fields) = (part[0]..=part[part.len() - 1], fields.to_vec());
-            Shard { id, partitions, holders: Vec::new(), fields }
-        };
-        partitions.chunks(partitions.len().div_ceil(count)).map(add).collect()
+            shards.extend(bundles.iter().cloned().map(|fields| {
+                Shard { id, partitions: part[0]..=part[part.len() - 1], holders: Vec::new(), fields }
+            }));
+        }
+        self.holders.push(holders.to_vec());
+        shards
+    }
+
+    fn holders_of(&self, shard: ShardId) -> Option<&Vec<MachineName>> {
+        self.holders.get(self.writers.get(shard.index()).map_or(shard.index(), |&it| it as usize))
     }
 
     fn place_of(&self, field: FieldId) -> Option<usize> {
@@ -113,7 +130,7 @@ impl Sharding {
     }
 
     pub fn shard_count(&self) -> usize {
-        self.holders.len()
+        self.holders.len().max(self.writers.len())
     }
 
     pub fn shard_of(&self, partition: PartitionId) -> Option<ShardId> {
@@ -176,6 +193,7 @@ impl Manifest {
     pub fn mark_written(&mut self, field: FieldId) {
         self.marked.insert(field);
         self.dead.remove(&field);
+        self.writes.entry(field).and_modify(|it| *it = it.saturating_add(1)).or_insert(1);
     }
 
     /// Notes that no driver can read this field before it is overwritten. Checkpoints leave it out
@@ -196,8 +214,7 @@ impl Manifest {
 
     /// Notes that no pack can be inherited: partitions were added or removed, or packs were lost.
     pub fn mark_all_written(&mut self) {
-        self.marked.extend(self.sources.keys());
-        self.marked.extend(self.pending.iter().flat_map(|(_, fields)| fields));
+        self.marked.extend(Vec::from_iter(self.saved_fields().chain(self.pending_fields())));
     }
 
     /// Begins a checkpoint behind the orders sequenced so far, and abandons any that is pending.
@@ -219,11 +236,24 @@ impl Manifest {
         self.is_in_pieces = copysets.pieces() > 1;
         let has_contents = |id: &&FieldId| self.marked.contains(id) || self.stores(**id);
         self.left_out = self.dead.iter().filter(has_contents).copied().collect();
-        let fields = &std::mem::replace(&mut self.marked, self.left_out.clone()) - &self.left_out;
-        let mut by_count = BTreeMap::<usize, Vec<FieldId>>::new();
-        fields.iter().for_each(|&it| by_count.entry(copysets.shards(it)).or_default().push(it));
+        let mut fields = std::mem::replace(&mut self.marked, self.left_out.clone());
+        // A pack that was partly out of date would take more room than a checkpoint is allowed.
+        for (&first, &id) in &self.sources {
+            if self.fields_of(first, id).any(|it| fields.contains(&it) || self.dead.contains(&it)) {
+                fields.extend(self.fields_of(first, id));
+            }
+        }
+        let (fields, counts) = (&fields - &self.left_out, std::mem::take(&mut self.writes));
+        let ranks = Vec::from_iter(ranks.into_iter().map(|(at, all)| (at, Vec::from_iter(all))));
+        let bundles = copysets.cuts.bundles(
+            fields.iter().map(|it| (*it, counts.get(it).copied().unwrap_or(0))),
+            ranks.iter().map(|it| it.1.len()).max().unwrap_or(0),
+        );
+        let bundled = BTreeMap::from_iter(bundles.iter().map(|it| (it[0], it[1..].to_vec())));
+        let mut by_count = BTreeMap::<usize, Vec<_>>::new();
+        bundles.into_iter().for_each(|it| by_count.entry(copysets.shards(&it)).or_default().push(it));
         let mut cuts = vec![Sharding::default(); by_count.len()];
-        let mut write = |machine, mut partitions: Vec<PartitionId>| {
+        let write = |(machine, mut partitions): (_, Vec<PartitionId>)| {
             if partitions.is_empty() || fields.is_empty() {
                 return None;
             }
@@ -232,7 +262,7 @@ impl Manifest {
             let (machines, stores): (Vec<_>, _) = holders.into_iter().cloned().unzip();
             let ways = cuts.iter_mut().zip(&by_count);
             let shards = ways
-                .flat_map(|(cut, (&count, fields))| cut.add(&partitions, count, &machines, fields));
+                .flat_map(|(cut, (&count, all))| cut.add(&partitions, count, &machines, all));
             Some(ShardWrite {
                 checkpoint,
                 shards: shards.collect(),
@@ -246,16 +276,12 @@ impl Manifest {
                 pieces: copysets.pieces(),
             })
         };
-        let writes = ranks
-            .into_iter()
-            .map(|(machine, all)| write(machine, all.into_iter().collect()))
-            .collect();
+        let writes = ranks.into_iter().map(write).collect();
         cuts.iter_mut().for_each(|cut| cut.shards.sort_unstable());
-        let mut ways = by_count.into_values().zip(cuts);
+        let mut ways = by_count.values().map(|all| all.iter().map(|it| it[0]).collect()).zip(cuts);
         let first = ways.next().unwrap_or_default().1;
-        let cut = Sharding { others: ways.collect(), ..first };
-        self.cuts.insert(checkpoint, cut);
-        self.pending = Some((checkpoint, fields));
+        self.pending = Some((checkpoint, bundled.keys().copied().collect()));
+        self.cuts.insert(checkpoint, Sharding { others: ways.collect(), bundled, ..first });
         (checkpoint, writes)
     }
 
@@ -340,10 +366,11 @@ impl Manifest {
 
     /// Gives up this checkpoint for good. Does nothing, and returns false, unless it is pending.
     pub fn abandon(&mut self, checkpoint: CheckpointId) -> bool {
-        let Some((_, fields)) = self.pending.take_if(|(id, _)| *id == checkpoint) else {
+        if self.pending() != Some(checkpoint) {
             return false;
-        };
-        self.marked.extend(fields);
+        }
+        self.marked.extend(Vec::from_iter(self.pending_fields()));
+        self.pending = None;
         self.drop_unused_cuts();
         true
     }
@@ -378,9 +405,8 @@ impl Manifest {
                 Some(place) => &mut cut.others[place].1,
                 None => cut,
             };
-            let Some(copyset) = cut.holders.get(pack.shard.index()) else { continue };
-            let holders =
-                cut.repaired.entry((pack.shard, pack.field)).or_insert_with(|| copyset.clone());
+            let Some(copyset) = cut.holders_of(pack.shard).cloned() else { continue };
+            let holders = cut.repaired.entry((pack.shard, pack.field)).or_insert(copyset);
             if !holders.contains(machine) {
                 holders.push(machine.clone());
             }
@@ -439,7 +465,22 @@ impl Manifest {
 
     /// Whether the saved checkpoint has data for this field.
     pub fn stores(&self, field: FieldId) -> bool {
-        self.sources.contains_key(&field)
+        self.saved_fields().any(|it| it == field)
+    }
+
+    /// The fields of the bundle that this checkpoint began with `first`. Panics unless the checkpoint is in use.
+    pub fn fields_of(&self, first: FieldId, checkpoint: CheckpointId) -> impl Iterator<Item = FieldId> {
+        let others = self.cuts[&checkpoint].bundled.get(&first);
+        std::iter::once(first).chain(others.into_iter().flatten().copied())
+    }
+
+    fn saved_fields(&self) -> impl Iterator<Item = FieldId> {
+        self.sources.iter().flat_map(|(&first, &id)| self.fields_of(first, id))
+    }
+
+    /// The fields that the pending checkpoint writes.
+    fn pending_fields(&self) -> impl Iterator<Item = FieldId> {
+        self.pending.iter().flat_map(|(id, all)| all.iter().flat_map(|&it| self.fields_of(it, *id)))
     }
 
     /// Every pack of the saved checkpoint, with its partitions.
@@ -462,7 +503,7 @@ impl Manifest {
     pub(crate) fn pending_sources(&self) -> Option<Sources> {
         let (checkpoint, fields) = self.pending.as_ref()?;
         let mut sources = self.sources.clone();
-        sources.retain(|field, _| !self.left_out.contains(field));
+        self.pending_fields().chain(self.left_out()).for_each(|it| _ = sources.remove(&it));
         sources.extend(fields.iter().map(|&field| (field, *checkpoint)));
         Some(sources)
     }
@@ -484,6 +525,9 @@ impl Manifest {
         if !self.cuts.keys().eq(&self.used_checkpoints()) {
             return Some("a manifest knows the shards of exactly the checkpoints that it uses");
         }
+        if self.saved_fields().count() != BTreeSet::from_iter(self.saved_fields()).len() {
+            return Some("each saved field is in one bundle");
+        }
         let is_ordered = self.sources.values().all(|&id| Some(id) <= self.saved)
             && self.pending().is_none_or(|id| self.saved < Some(id))
             && self.saved.max(self.pending()) < Some(self.next);
@@ -496,7 +540,7 @@ impl Manifest {
             self.cuts.get(&pack.checkpoint).filter(|_| self.uses(pack.field, pack.checkpoint));
         let cut = cut.map(|it| it.of(pack.field));
         let repaired = cut.and_then(|cut| cut.repaired.get(&(pack.shard, pack.field)));
-        repaired.or_else(|| cut?.holders.get(pack.shard.index())).map_or(&[], Vec::as_slice)
+        repaired.or_else(|| cut?.holders_of(pack.shard)).map_or(&[], Vec::as_slice)
     }
 
     fn used_checkpoints(&self) -> BTreeSet<CheckpointId> {

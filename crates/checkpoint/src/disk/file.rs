@@ -67,7 +67,7 @@ impl OpenFile {
         }
         let mut filled = 0;
         while filled < bytes.len() {
-            match self.read_block(offset + filled as u64)?.read(&mut bytes[filled..])? {
+            match self.read_block(offset + filled as u64, bytes.len() - filled)?.read(&mut bytes[filled..])? {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                 count => filled += count,
             }
@@ -119,13 +119,17 @@ impl OpenFile {
         Ok(())
     }
 
-    /// The bytes from `offset` to the end of a block; none at the end of the file.
-    fn read_block(&mut self, offset: u64) -> io::Result<&[u8]> {
+    /// The bytes from `offset` to the end of a block; none at the end of the file. Unless the reading goes on
+    /// from the last block, the block is only as long as `wanted` needs, since a small part may be all that is read.
+    fn read_block(&mut self, offset: u64, wanted: usize) -> io::Result<&[u8]> {
         let mut block = self.take_block()?;
         if !self.held.contains(&offset) {
             let start = offset - offset % ALIGNMENT;
+            let needed = (offset + wanted as u64).next_multiple_of(ALIGNMENT) - start;
+            let goes_on = offset > 0 && offset == self.held.end;
+            let block = &mut block[..if goes_on { BLOCK_BYTES } else { BLOCK_BYTES.min(needed as usize) }];
             self.held = 0..0;
-            self.held = start..start + self.persist(|file| file.read_at(&mut block, start))? as u64;
+            self.held = start..start + self.persist(|file| file.read_at(block, start))? as u64;
         }
         let part = (offset - self.held.start) as usize..self.held_len();
         Ok(self.block.insert(block).get(part).unwrap_or_default())

@@ -60,8 +60,11 @@ impl Export {
             contents.description.record.is_some() || contents.description.restart_point.is_some();
         let name = if is_resumable { name } else { format!("fields-only/{name}") };
         let folder = Path::new(parent).join(name).display().to_string();
-        let is_exported = |pack: &PackId| contents.description.fields[pack.field.index()].is_stored;
-        let pieces = manifest.saved_pieces().into_iter().filter(|(pack, _)| is_exported(pack));
+        let exported = |pack: PackId| {
+            let fields = manifest.fields_of(pack.field, pack.checkpoint);
+            fields.filter(|it| contents.description.fields[it.index()].is_stored)
+        };
+        let pieces = manifest.saved_pieces().into_iter().filter(|it| exported(it.0).next().is_some());
         let mut copying: BTreeMap<_, _> = pieces
             .map(|(pack, partitions)| {
                 (StoreRequestTarget::Pack(pack), StoreRequest::ExportPieces(pack, partitions))
@@ -70,8 +73,8 @@ impl Export {
         let third = |pack| Some((pack, manifest.holders(pack).get(COPIES - 1)?.clone()));
         let third_copies = manifest.saved_packs().filter_map(third).collect();
         let mut packs = BTreeMap::<FieldId, usize>::new();
-        for pack in manifest.saved_packs().filter(is_exported) {
-            *packs.entry(pack.field).or_default() += 1;
+        for field in manifest.saved_packs().flat_map(exported) {
+            *packs.entry(field).or_default() += 1;
         }
         let mut assembling = BTreeMap::new();
         for (field, packs) in packs {

@@ -2,16 +2,16 @@
 
 use std::fs::File;
 use std::io::Read;
+use std::ops::Range;
 use std::path::Path;
 
-use stencil_model::PartitionId;
 use stencil_protocol::PackId;
 use stencil_zarr::Region;
 
 use super::checksums::Checksums;
 use super::files::{blame, mismatch};
 use super::{Result, unusable};
-use crate::pack::{CHUNK_BYTES, Damage};
+use crate::pack::{CHUNK_BYTES, Damage, Entry};
 use crate::{Disk, Store, StoreError};
 
 /// Divides `region` into *slabs*: small parts that follow each other in row-major order.
@@ -46,18 +46,18 @@ pub(super) struct Stream<'a> {
 }
 
 impl<'a> Stream<'a> {
-    /// One partition of a pack.
+    /// One field of one partition of a pack.
     pub fn of_pack(
         store: &'a Store<impl Disk>,
         pack: PackId,
-        partition: PartitionId,
+        entry: (Entry, Range<u64>),
     ) -> Result<Self> {
-        let (mut reader, data) = store.read_one(pack, partition)?;
+        let (len, (mut reader, start)) = (entry.0.2, store.read_one(pack, entry)?);
         let refill = move |block: &mut Vec<u8>| {
             reader.next_chunk()?.unwrap_or_default().clone_into(block);
             Ok(())
         };
-        Ok(Self::new(data.start, data.end - data.start, Box::new(refill)))
+        Ok(Self::new(start, len, Box::new(refill)))
     }
 
     /// A file that should have `len` bytes, and then their checksum, which any `listed` ones must include.

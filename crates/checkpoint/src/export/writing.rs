@@ -1,10 +1,11 @@
 //! A node's store requests: its part in writing an export, and in keeping the pages of a record.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
 use bytes::Bytes;
-use stencil_model::FieldId;
+use stencil_model::{FieldId, PartitionId};
 use stencil_protocol::PackId;
 use stencil_protocol::export::{Contents, Description};
 use stencil_protocol::node::{FromNode, StoreRequest, StoreRequestId};
@@ -17,7 +18,7 @@ use super::modes::make_folders;
 use super::stream::Stream;
 use super::{Result, metadata, unusable};
 use crate::disk::sync_parents;
-use crate::{Disk, Store, pages};
+use crate::{Disk, Store, StoreError, pages};
 
 impl<D: Disk> Store<D> {
     /// Writes or reads part of an export or a page of a record, and reports `StoreRequestDone`.
@@ -49,17 +50,7 @@ fn run<D: Disk>(store: &Store<D>, id: &StoreRequestId, store_request: &StoreRequ
         }
         _ if is_sealed(folder)? => Ok(()),
         StoreRequest::Draft(contents, umask) => draft(folder, contents, umask.as_ref()),
-        StoreRequest::ExportPieces(pack, partitions) => with_array(folder, pack.field, |array| {
-            let geometry = array.geometry_with(&vec![0; array.partitions.len()])?;
-            for &partition in partitions {
-                array.write_piece(
-                    &geometry,
-                    partition,
-                    Stream::of_pack(store, *pack, partition)?,
-                )?;
-            }
-            array.sync_pieces()
-        }),
+        StoreRequest::ExportPieces(pack, partitions) => export_pack(store, folder, *pack, partitions),
         StoreRequest::ExportPage(pack, page) => {
             match page {
                 Some(page) => write_checked(&path_of(folder, pack), page)?,
@@ -68,18 +59,37 @@ fn run<D: Disk>(store: &Store<D>, id: &StoreRequestId, store_request: &StoreRequ
             sync_folder(&folder.join("stencil"))
         }
         &StoreRequest::Assemble { field, share, shares } => {
-            with_array(folder, field, |array| array.assemble(share as usize, shares as usize))
+            let description = folders::read_description(&folder.join(DRAFT))?;
+            array_of(folder, &description, field)?.assemble(share as usize, shares as usize)
         }
         StoreRequest::Seal => seal(folder),
     }
 }
 
-fn with_array(folder: &Path, field: FieldId, work: impl FnOnce(Array) -> Result<()>) -> Result<()> {
+/// Writes these partitions, for each of a pack's fields that is exported.
+fn export_pack(store: &Store<impl Disk>, folder: &Path, pack: PackId, partitions: &[PartitionId]) -> Result<()> {
     let description = folders::read_description(&folder.join(DRAFT))?;
-    if field.index() >= description.fields.len() {
-        return Err(unusable(folder, format!("its draft has no field {field}")));
+    let mut fields = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for entry @ ((partition, field, _), _) in store.header(pack)?.extents() {
+        fields.entry(field).or_default().insert(partition, entry);
     }
-    work(Array::new(folder, &description, field.index()))
+    for (field, mut entries) in fields {
+        let array = array_of(folder, &description, field)?;
+        if array.field.is_stored {
+            let geometry = array.geometry_with(&vec![0; array.partitions.len()])?;
+            for &partition in partitions {
+                let entry = entries.remove(&partition).ok_or(StoreError::NoPartition(partition))?;
+                array.write_piece(&geometry, partition, Stream::of_pack(store, pack, entry)?)?;
+            }
+            array.sync_pieces()?;
+        }
+    }
+    Ok(())
+}
+
+fn array_of<'a>(folder: &'a Path, description: &'a Description, field: FieldId) -> Result<Array<'a>> {
+    let found = arrays(folder, description).nth(field.index());
+    found.ok_or_else(|| unusable(folder, format!("its draft has no field {field}")))
 }
 
 fn draft(

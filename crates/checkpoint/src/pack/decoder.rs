@@ -1,10 +1,10 @@
 //! Checking a pack that arrives in arbitrary pieces.
 
-use stencil_model::{Buffer, PartitionId};
+use stencil_model::{Buffer, FieldId, PartitionId};
 use stencil_protocol::PackId;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::header::checksum;
+use super::header::{Entry, checksum};
 use super::{CHECKSUM_BYTES, Damage, Header};
 
 /// The most memory that is reserved on a header's word alone.
@@ -19,19 +19,19 @@ pub struct Decoder {
     /// The header or checksum so far.
     gathered: Vec<u8>,
     /// The partitions still to come, the next one last.
-    entries: Vec<(PartitionId, u64)>,
+    entries: Vec<Entry>,
     /// The sum of their lengths.
     later_bytes: u64,
     hasher: Xxh3Default,
-    kept: Option<Vec<(PartitionId, Buffer)>>,
+    kept: Option<Vec<(PartitionId, FieldId, Buffer)>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Prefix,
     Index,
-    Data(PartitionId),
-    Checksum(PartitionId),
+    Data(PartitionId, FieldId),
+    Checksum(PartitionId, FieldId),
     Whole,
     Damaged(Damage),
 }
@@ -88,17 +88,17 @@ impl Decoder {
     }
 
     /// The partitions that were kept, if the pack is whole.
-    pub fn finish(mut self) -> Result<Vec<(PartitionId, Buffer)>, Damage> {
+    pub fn finish(mut self) -> Result<Vec<(PartitionId, FieldId, Buffer)>, Damage> {
         self.feed(&[])?;
         self.is_whole().then(|| self.kept.unwrap_or_default()).ok_or(Damage::Length)
     }
 
     fn absorb(&mut self, piece: &[u8]) {
-        if !matches!(self.stage, Stage::Data(_)) {
+        if !matches!(self.stage, Stage::Data(..)) {
             return self.gathered.extend_from_slice(piece);
         }
         self.hasher.update(piece);
-        if let Some((_, data)) = self.kept.as_mut().and_then(|kept| kept.last_mut()) {
+        if let Some((_, _, data)) = self.kept.as_mut().and_then(|kept| kept.last_mut()) {
             data.append(piece);
         }
     }
@@ -113,12 +113,12 @@ impl Decoder {
             Stage::Index => {
                 self.entries = Header::decode(self.id, &self.gathered)?.entries;
                 self.entries.reverse();
-                self.later_bytes = self.entries.iter().map(|&(_, len)| len).sum();
+                self.later_bytes = self.entries.iter().map(|it| it.2).sum();
                 Ok(self.next_partition())
             }
-            Stage::Data(partition) => Ok((Stage::Checksum(partition), CHECKSUM_BYTES as u64)),
-            Stage::Checksum(partition) => {
-                let sound = self.gathered == checksum(self.id, partition, self.hasher.digest());
+            Stage::Data(id, field) => Ok((Stage::Checksum(id, field), CHECKSUM_BYTES as u64)),
+            Stage::Checksum(partition, field) => {
+                let sound = self.gathered == checksum(self.id, partition, field, self.hasher.digest());
                 sound.then(|| self.next_partition()).ok_or(Damage::Checksum(partition))
             }
             Stage::Whole | Stage::Damaged(_) => Ok((self.stage, 0)),
@@ -128,11 +128,11 @@ impl Decoder {
     fn next_partition(&mut self) -> (Stage, u64) {
         self.gathered.clear();
         self.hasher.reset();
-        let Some((partition, len)) = self.entries.pop() else { return (Stage::Whole, 0) };
+        let Some((partition, field, len)) = self.entries.pop() else { return (Stage::Whole, 0) };
         self.later_bytes -= len;
         if let Some(kept) = &mut self.kept {
-            kept.push((partition, Buffer::reserved(len.min(RESERVE_BYTES_MAX) as usize)));
+            kept.push((partition, field, Buffer::reserved(len.min(RESERVE_BYTES_MAX) as usize)));
         }
-        (Stage::Data(partition), len)
+        (Stage::Data(partition, field), len)
     }
 }

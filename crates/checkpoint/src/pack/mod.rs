@@ -1,7 +1,7 @@
 //! The pack format, which is the same on disk and on the wire.
 //!
-//! A pack is a header, which names it and lists its partitions with their lengths, and then each
-//! partition's bytes followed by their checksum. So it is written and checked in one pass, and any
+//! A pack is a header, which names it and lists the fields of its partitions with their lengths, and then
+//! the bytes of each followed by their checksum. So it is written and checked in one pass, and any
 //! of its partitions can be cut out to make a smaller pack. `docs/checkpoints.md` has the layout.
 //!
 //! ```
@@ -25,14 +25,16 @@ use stencil_protocol::{CheckpointId, JobId, PackId, ShardId};
 
 pub use self::decoder::Decoder;
 pub use self::encoder::Encoder;
-pub(crate) use self::header::Header;
+pub(crate) use self::header::{Entry, Header};
 
 /// About how much of a pack is handled at once. It stays in a core's cache from hashing to sending.
 pub const CHUNK_BYTES: usize = 256 << 10;
-pub(crate) const CHECKSUM_BYTES: usize = 8;
+const CHECKSUM_BYTES: usize = 8;
 
-/// What a pack is made from: one field of some partitions, shared with the worker that owns them.
+/// One field of some partitions, shared with the worker that owns them.
 pub type Partitions = Vec<(PartitionId, Arc<Buffer>)>;
+/// What a pack is made from: each field of a bundle, for the same partitions.
+pub type Contents = Vec<(PartitionId, FieldId, Arc<Buffer>)>;
 
 /// Why some bytes are not the pack that they should be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -50,9 +52,14 @@ pub enum Damage {
     Length,
 }
 
-/// A whole pack in memory. Large packs should stream through an [`Encoder`] instead.
+/// A whole pack of one field, in memory.
 pub fn encode(id: PackId, partitions: Partitions) -> Vec<u8> {
-    let mut encoder = Encoder::new(id, partitions);
+    encode_bundle(id, partitions.into_iter().map(|it| (it.0, id.field, it.1)).collect())
+}
+
+/// A whole pack in memory. Large packs should stream through an [`Encoder`] instead.
+pub fn encode_bundle(id: PackId, contents: Contents) -> Vec<u8> {
+    let mut encoder = Encoder::new(id, contents);
     let mut bytes = Vec::new();
     while let Some(chunk) = encoder.next_chunk() {
         bytes.extend_from_slice(chunk);
@@ -60,8 +67,14 @@ pub fn encode(id: PackId, partitions: Partitions) -> Vec<u8> {
     bytes
 }
 
-/// The partitions of a whole pack, if it is sound and is the pack `id`.
+/// The partitions of a whole pack, for the field in its name.
 pub fn decode(id: PackId, bytes: &[u8]) -> Result<Vec<(PartitionId, Buffer)>, Damage> {
+    let named = decode_bundle(id, bytes)?.into_iter().filter(|it| it.1 == id.field);
+    Ok(named.map(|it| (it.0, it.2)).collect())
+}
+
+/// The contents of a whole pack, if it is sound and is the pack `id`.
+pub fn decode_bundle(id: PackId, bytes: &[u8]) -> Result<Vec<(PartitionId, FieldId, Buffer)>, Damage> {
     let mut decoder = Decoder::keeping(id);
     decoder.feed(bytes)?;
     decoder.finish()

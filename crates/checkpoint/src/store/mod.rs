@@ -29,7 +29,8 @@ use crate::{Disk, ReadBack};
 
 /// An empty file is named with this, the format and the cluster's id. A name cannot be half written.
 const MARKER_PREFIX: &str = "stencil-store-v";
-const VERSION: &str = "1";
+/// The first is made, and both are read. A release that knows only 1 would take bundles for corrupt.
+const VERSIONS: [&str; 2] = ["2", "1"];
 pub(crate) const TEMP_SUFFIX: &str = ".tmp";
 
 /// The packs on one disk. Its methods block, and may be called from several threads.
@@ -85,7 +86,7 @@ impl<D: Disk> Store<D> {
             disk.remove(name)?;
         }
         // Making it every time also shows, now and not at the first checkpoint, that we may write.
-        disk.create(&format!("{MARKER_PREFIX}{VERSION}-{cluster}"))?;
+        disk.create(&format!("{MARKER_PREFIX}{}-{cluster}", VERSIONS[0]))?;
         let mut state = State::default();
         for pack in names.iter().filter_map(|name| parse_file_name(name)) {
             match read_header(&disk, pack) {
@@ -204,7 +205,7 @@ fn set_aside(disk: &impl Disk, pack: PackId, why: &StoreError) {
 fn check_markers(names: &[String], ours: &str) -> Result<(), StoreError> {
     for marker in names.iter().filter_map(|name| name.strip_prefix(MARKER_PREFIX)) {
         let (version, cluster) = marker.split_once('-').unwrap_or((marker, ""));
-        if version != VERSION {
+        if !VERSIONS.contains(&version) {
             return Err(StoreError::OtherVersion(version.to_owned()));
         }
         if cluster != ours {

@@ -8,7 +8,7 @@ use stencil_protocol::PackId;
 
 use super::{Listing, Store, StoreError};
 use crate::Disk;
-use crate::pack::{CHECKSUM_BYTES, CHUNK_BYTES, Damage, Decoder, Header, file_name};
+use crate::pack::{CHUNK_BYTES, Damage, Decoder, Entry, Header, file_name};
 
 /// A pack on its way out of a [`Store`]. A corrupt copy never comes out whole: it is removed and
 /// reported `Lost` instead.
@@ -50,20 +50,18 @@ impl<D: Disk> Store<D> {
         pack: PackId,
         wanted: Option<&[PartitionId]>,
     ) -> Result<PackReader<'_, D>, StoreError> {
-        let listing = self.listing(pack).ok_or(StoreError::Missing)?;
-        let (file, mut header) = read_header(&self.disk, pack)
-            .inspect_err(|why| self.report_lost(pack, listing, why))?;
+        let (listing, (file, mut header)) = self.open_copy(pack, || read_header(&self.disk, pack))?;
         let wanted: Option<BTreeSet<_>> = wanted.map(|wanted| wanted.iter().copied().collect());
         let is_wanted = |partition| wanted.as_ref().is_none_or(|all| all.contains(&partition));
         let mut extents = VecDeque::<Range<u64>>::new();
-        for (_, extent) in header.extents().filter(|&(partition, _)| is_wanted(partition)) {
+        for (_, extent) in header.extents().filter(|(entry, _)| is_wanted(entry.0)) {
             match extents.back_mut() {
                 Some(last) if last.end == extent.start => last.end = extent.end,
                 _ => extents.push_back(extent),
             }
         }
-        header.entries.retain(|&(partition, _)| is_wanted(partition));
-        let found: BTreeSet<_> = header.entries.iter().map(|&(partition, _)| partition).collect();
+        header.entries.retain(|it| is_wanted(it.0));
+        let found: BTreeSet<_> = header.entries.iter().map(|it| it.0).collect();
         if let Some(&absent) = wanted.iter().flatten().find(|wanted| !found.contains(wanted)) {
             return Err(StoreError::NoPartition(absent));
         }
@@ -71,16 +69,31 @@ impl<D: Disk> Store<D> {
         Ok(PackReader { store: self, pack, listing, file, header, extents, chunk: vec![], decoder })
     }
 
-    /// Starts to read a pack of one partition. Also returns where that one's bytes are in it.
+    /// What a pack holds.
+    pub(crate) fn header(&self, pack: PackId) -> Result<Header, StoreError> {
+        Ok(self.open_copy(pack, || read_header(&self.disk, pack))?.1.1)
+    }
+
+    /// Starts to read a pack of one of [`Header::extents`]. Also returns where its bytes begin in that.
     pub(crate) fn read_one(
         &self,
         pack: PackId,
-        partition: PartitionId,
-    ) -> Result<(PackReader<'_, D>, Range<u64>), StoreError> {
-        let reader = self.read(pack, Some(&[partition]))?;
-        let start = reader.header.as_ref().map_or(0, Vec::len) as u64;
-        let rest: u64 = reader.extents.iter().map(|extent| extent.end - extent.start).sum();
-        Ok((reader, start..start + rest - CHECKSUM_BYTES as u64))
+        (entry, extent): (Entry, Range<u64>),
+    ) -> Result<(PackReader<'_, D>, u64), StoreError> {
+        let (listing, file) = self.open_copy(pack, || Ok(self.disk.open(&file_name(pack))?.0))?;
+        let header = Header { id: pack, entries: vec![entry] }.encode();
+        let (start, header) = (header.len() as u64, Some(header));
+        let (extents, chunk, decoder) = ([extent].into(), vec![], Decoder::new(pack));
+        Ok((PackReader { store: self, pack, listing, file, header, extents, chunk, decoder }, start))
+    }
+
+    fn open_copy<T>(
+        &self,
+        pack: PackId,
+        open: impl FnOnce() -> Result<T, StoreError>,
+    ) -> Result<(Listing, T), StoreError> {
+        let listing = self.listing(pack).ok_or(StoreError::Missing)?;
+        Ok((listing, open().inspect_err(|why| self.report_lost(pack, listing, why))?))
     }
 }
 

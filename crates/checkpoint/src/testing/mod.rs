@@ -180,7 +180,7 @@ impl Disk for MemoryDisk {
     }
 }
 
-/// A save of one shard, in one piece, to every one of `stores`.
+/// A save of one shard, with a pack for each field, in one piece, to every one of `stores`.
 pub fn plain_write(
     checkpoint: CheckpointId,
     id: ShardId,
@@ -188,7 +188,8 @@ pub fn plain_write(
     stores: &[SocketAddr],
 ) -> ShardWrite {
     let partitions = PartitionId(0)..=PartitionId(u32::MAX);
-    let shards = vec![Shard { id, partitions, holders: Vec::new(), fields: fields.clone() }];
+    let shard = |&it| Shard { id, partitions: partitions.clone(), holders: vec![], fields: vec![it] };
+    let shards = fields.iter().map(shard).collect();
     let (stores, sets) = (stores.to_vec(), vec![(1 << stores.len()) - 1]);
     ShardWrite { checkpoint, shards, fields, stores, sets, ..ShardWrite::default() }
 }

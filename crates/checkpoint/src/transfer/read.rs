@@ -63,10 +63,7 @@ async fn read_pack(
             Err(why) => (stores, why),
             Ok((store, download)) => match receive(download, read).await {
                 Err(why) => (vec![store], why),
-                Ok(partitions) => {
-                    let with_field = |(partition, data)| (partition, read.pack.field, data);
-                    return Ok(partitions.into_iter().map(with_field).collect());
-                }
+                Ok(contents) => return Ok(contents),
             },
         };
         tracing::warn!(pack = file_name(read.pack), stores = ?failed, %why, "cannot read");
@@ -94,14 +91,14 @@ async fn first_to_answer(
 async fn receive(
     mut download: Download,
     read: &PackRead,
-) -> Result<Vec<(PartitionId, Buffer)>, StoreError> {
+) -> Result<Vec<(PartitionId, FieldId, Buffer)>, StoreError> {
     let mut decoder = Decoder::keeping(read.pack);
     while !decoder.is_whole() {
         decoder.feed(download.next_chunk().await?)?;
     }
     let partitions = decoder.finish()?;
     let asked: BTreeSet<_> = read.partitions.iter().collect();
-    let given: BTreeSet<_> = partitions.iter().map(|(partition, _)| partition).collect();
+    let given: BTreeSet<_> = partitions.iter().map(|it| &it.0).collect();
     if asked != given {
         return Err(StoreError::Remote("it sent other partitions than those asked for".into()));
     }

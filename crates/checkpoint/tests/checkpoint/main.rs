@@ -17,7 +17,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use stencil_checkpoint::Cuts;
-use stencil_checkpoint::pack::Partitions;
+use stencil_checkpoint::pack::{Contents, Partitions};
 use stencil_model::{Buffer, FieldId, PartitionId};
 use stencil_protocol::{CheckpointId, JobId, MachineName, PackId, ShardId};
 
@@ -49,6 +49,13 @@ fn partitions(lens: &[usize]) -> Partitions {
     };
     let mut fill = |len| Buffer::from(&(0..len).map(|_| next()).collect::<Vec<_>>()[..]);
     (0..).map(PartitionId).zip(lens).map(|(id, &len)| (id, Arc::new(fill(len)))).collect()
+}
+
+/// These fields of such partitions.
+fn bundle(fields: &[u32], lens: &[usize]) -> Contents {
+    let places = fields.iter().flat_map(|&field| (0..lens.len() as u32).map(move |it| (it, field)));
+    let all = places.zip(partitions(&lens.repeat(fields.len())));
+    all.map(|((id, field), (_, data))| (PartitionId(id), FieldId(field), data)).collect()
 }
 
 fn owned(partitions: &Partitions) -> Vec<(PartitionId, Buffer)> {

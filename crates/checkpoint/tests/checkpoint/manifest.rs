@@ -61,7 +61,66 @@ fn only_large_fields_are_cut_into_shards() {
     let (id, _) = manifest.begin(&sets, [(&machine(0), (0..20).map(PartitionId))], 0);
     manifest.acknowledge(id);
     let count = |field| manifest.saved_packs().filter(|it| it.field == FieldId(field)).count();
-    assert_eq!((count(7), count(0), manifest.saved_packs().count()), (20, 1, 220));
+    assert_eq!((count(7), count(0), manifest.saved_packs().count()), (20, 1, 21));
+}
+
+/// Saves 20 partitions of 2 GiB in all, whose fields of equal size were written so many times.
+/// Returns the bundles that it wrote, and the number of their packs.
+fn save_bundles(manifest: &mut Manifest, writes: &[u32]) -> (Vec<Vec<u32>>, usize) {
+    let (mut sets, fields) = (copysets(0..9).unwrap(), (0..writes.len() as u32).map(FieldId));
+    sets.cut(Cuts::new(2 << 30, 2 << 30, &Vec::from_iter(fields.clone().map(|it| (it, 1 << 20)))));
+    fields.zip(writes).for_each(|(it, &count)| (0..count).for_each(|_| manifest.mark_written(it)));
+    let (id, mut writes) = manifest.begin(&sets, [(&machine(0), (0..20).map(PartitionId))], 0);
+    assert!(manifest.acknowledge(id));
+    assert_eq!(manifest.broken_invariant(), None);
+    let shards = writes.remove(0).map_or(Vec::new(), |it| it.shards);
+    assert_eq!(manifest.saved_packs().filter(|it| it.checkpoint == id).count(), shards.len());
+    let bundles = shards.iter().map(|shard| Vec::from_iter(shard.fields.iter().map(|it| it.0)));
+    (Vec::from_iter(BTreeSet::from_iter(bundles)), shards.len())
+}
+
+#[test]
+fn the_number_of_packs_does_not_grow_with_the_fields() {
+    for fields in [2, 40, 200, 2000] {
+        let packs = |writes| save_bundles(&mut Manifest::new(JOB, 0), &vec![writes; fields]).1;
+        assert_eq!(packs(100), 20);
+        assert!(packs(1) <= 41, "{} for {fields}", packs(1));
+    }
+}
+
+#[test]
+fn a_bundle_is_inherited_whole_or_written_again() {
+    let manifest = &mut Manifest::new(JOB, 0);
+    assert_eq!(save_bundles(manifest, &[1, 50, 50, 60]).0, [vec![0], vec![1, 2, 3]]);
+    assert_eq!(save_bundles(manifest, &[0, 0, 50, 0]).0, [vec![1], vec![2], vec![3]]);
+    assert_eq!(save_bundles(manifest, &[0, 0, 50, 0]).0, [[2]]);
+    assert_eq!(save_bundles(manifest, &[9, 9, 9, 9]).0, [[0, 1, 2, 3]]);
+    assert_eq!(manifest.saved_packs().count(), 20);
+    manifest.mark_dead(FieldId(2));
+    assert_eq!(save_bundles(manifest, &[0; 4]).0, [[0], [1], [3]]);
+    assert_eq!([0, 1, 2, 3].map(|it| manifest.stores(FieldId(it))), [true, true, false, true]);
+}
+
+#[test]
+fn a_field_that_is_seldom_written_takes_at_most_a_piece_with_it() {
+    let (manifest, mut writes) = (&mut Manifest::new(JOB, 0), [0; 320]);
+    save_bundles(manifest, &[1; 320]);
+    writes[15] = 1;
+    assert_eq!(save_bundles(manifest, &writes).0.concat().len(), 10);
+    assert_eq!(save_bundles(manifest, &writes).0, [[15]]);
+    assert!((0..320).all(|it| manifest.stores(FieldId(it))));
+}
+
+#[test]
+fn every_field_of_an_abandoned_or_edited_bundle_is_written_again() {
+    let (manifest, mut sets) = (&mut Manifest::new(JOB, 0), copysets(0..9).unwrap());
+    sets.cut(Cuts::new(0, 0, &[]));
+    (0..3).for_each(|it| manifest.mark_written(FieldId(it)));
+    let (_, writes) = manifest.begin(&sets, [(&machine(0), [PartitionId(0)])], 0);
+    assert_eq!(writes[0].as_ref().unwrap().shards.len(), 1);
+    assert_eq!(save_bundles(manifest, &[9, 9, 0]).0.concat(), [0, 1, 2]);
+    manifest.mark_all_written();
+    assert_eq!(save_bundles(manifest, &[0; 3]).0.concat(), [0, 1, 2]);
 }
 
 /// Begins a checkpoint of one rank, beside one with no partitions, and gives its fields.

@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use stencil_checkpoint::pack::{self, CHUNK_BYTES, Damage, Decoder, Encoder};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{owned, pack_id, partitions};
+use crate::{pack_id, partitions};
 
 /// Built by hand from `docs/checkpoints.md`.
 #[test]
@@ -46,8 +46,8 @@ fn sound_bytes_from_another_pack_do_not_pass() {
 
 #[test]
 fn chunks_are_neither_tiny_nor_huge_and_buffers_are_released_on_the_way() {
-    let data = partitions(&[[3 * CHUNK_BYTES].as_slice(), &[1024; 10_000]].concat());
-    let (first, last) = (Arc::downgrade(&data[0].1), Arc::downgrade(&data[10_000].1));
+    let data = crate::bundle(&[0], &[[3 * CHUNK_BYTES].as_slice(), &[1024; 10_000]].concat());
+    let (first, last) = (Arc::downgrade(&data[0].2), Arc::downgrade(&data[10_000].2));
     let mut encoder = Encoder::new(pack_id(0), data);
     let mut chunks = 0;
     while let Some(chunk) = encoder.next_chunk() {
@@ -75,14 +75,16 @@ proptest! {
     fn a_pack_survives_being_cut_anywhere(
         lens in prop::collection::vec(prop_oneof![0..3_usize, 0..3 * CHUNK_BYTES], 0..6),
         step in prop_oneof![5..50_usize, 1000..400_000_usize],
+        fields in prop_oneof![Just(vec![0]), Just(vec![0, 5])],
     ) {
-        let data = partitions(&lens);
+        let data = crate::bundle(&fields, &lens);
         let mut decoder = Decoder::keeping(pack_id(0));
-        for piece in pack::encode(pack_id(0), data.clone()).chunks(step) {
+        for piece in pack::encode_bundle(pack_id(0), data.clone()).chunks(step) {
             prop_assert!(!decoder.is_whole());
             decoder.feed(piece).unwrap();
         }
-        prop_assert_eq!(decoder.finish(), Ok(owned(&data)));
+        let owned = data.iter().map(|it| (it.0, it.1, (*it.2).clone())).collect();
+prop_assert_eq!(decoder.finish(), Ok(owned));
     }
 
     /// The header's checksum is right, so that the hostile index is believed.
@@ -96,4 +98,24 @@ proptest! {
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         prop_assert!(pack::decode(pack_id(0), &[bytes, tail].concat()).is_err());
     }
+}
+
+#[test]
+fn a_bundle_has_the_documented_layout_and_every_flipped_bit_in_it_is_caught() {
+    let data = crate::bundle(&[4, 9], &[5]);
+    let id = |field| [&1_u64.to_le_bytes()[..], &2_u64.to_le_bytes(), &[3, 0, 0, 0, field, 0, 0, 0]].concat();
+    let entry = |field| [&[0; 4][..], &5_u64.to_le_bytes(), &[field, 0, 0, 0]].concat();
+    let header = [b"STENPACK", &[2, 0, 0, 0, 2, 0, 0, 0][..], &id(4), &entry(4), &entry(9)].concat();
+    let sum = |bytes: &[u8]| xxh3_64(bytes).to_le_bytes();
+    let sealed = |field, data: &[u8]| [data, &sum(&[&id(field)[..], &[0; 4], &sum(data)].concat())].concat();
+    let [first, second] = [sealed(4, &data[0].2), sealed(9, &data[1].2)];
+    let bytes = [&header[..], &sum(&header), &first, &second].concat();
+    assert_eq!(pack::encode_bundle(pack_id(4), data), bytes);
+    for bit in 0..bytes.len() * 8 {
+        let mut bad = bytes.clone();
+        bad[bit / 8] ^= 1 << (bit % 8);
+        assert!(pack::decode_bundle(pack_id(4), &bad).is_err(), "bit {bit}");
+    }
+    let swapped = [&header[..], &sum(&header), &second, &first].concat();
+    assert!(matches!(pack::decode_bundle(pack_id(4), &swapped), Err(Damage::Checksum(_))));
 }

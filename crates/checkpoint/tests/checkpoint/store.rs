@@ -146,7 +146,7 @@ fn a_foreign_folder_is_refused_and_left_alone() {
     let before = disk.list().unwrap();
     assert!(matches!(Store::open(disk.clone(), "theirs"), Err(StoreError::OtherCluster(_))));
     assert_eq!(disk.list().unwrap(), before);
-    disk.rename("stencil-store-v1-ours", "stencil-store-v2-ours").unwrap();
+    disk.rename("stencil-store-v2-ours", "stencil-store-v3-ours").unwrap();
     assert!(matches!(Store::open(disk.clone(), "ours"), Err(StoreError::OtherVersion(_))));
     assert_eq!(files(&disk).len(), 3);
 }
@@ -253,4 +253,28 @@ fn a_large_copy_is_read_again_by_the_checkpoint_that_inherits_it() {
     file.set_modified(modified).unwrap();
     store.verify(pack.checkpoint.next(), &[pack]);
     assert!(events.try_iter().skip(1).eq([FromNode::Lost(pack)]));
+}
+
+#[test]
+fn a_folder_of_version_1_opens_and_is_then_closed_to_earlier_releases() {
+    let disk = MemoryDisk::default();
+    filled(&disk);
+    disk.rename("stencil-store-v2-ours", "stencil-store-v1-ours").unwrap();
+    assert_eq!(Store::open(disk.clone(), "ours").unwrap().get(pack_id(0), None).unwrap(), bytes(0));
+    assert!(disk.contents("stencil-store-v2-ours").is_some());
+}
+
+#[test]
+fn a_partition_is_read_from_a_bundle_with_all_its_fields() {
+    let folder = tempfile::tempdir().unwrap();
+    let ((store, _), id) = (open(&Folder::new(folder.path())), pack_id(4));
+    let contents = crate::bundle(&[4, 9, 11], &[700_001, 0, 13, 300_000]);
+    let whole = pack::encode_bundle(id, contents.clone());
+    store.put(id, &whole).unwrap();
+    assert_eq!(store.get(id, None).unwrap(), whole);
+    for wanted in (0..4).map(PartitionId) {
+        let part = pack::decode_bundle(id, &store.get(id, Some(&[wanted])).unwrap()).unwrap();
+        let expected = contents.iter().filter(|it| it.0 == wanted);
+        assert!(part.iter().map(|it| (it.0, it.1, &it.2)).eq(expected.map(|it| (it.0, it.1, &*it.2))));
+    }
 }

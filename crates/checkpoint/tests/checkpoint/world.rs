@@ -97,7 +97,7 @@ impl World {
             for shard in &write.shards {
                 // The shards take turns among the sets.
                 let set = write.sets[shard.id.index() % write.sets.len()];
-                for &field in &shard.fields {
+                for &field in &shard.fields[..1] {
                     let pack = PackId { job: JOB, checkpoint, shard: shard.id, field };
                     let holders = write.stores.iter().enumerate().filter(|it| set & 1 << it.0 != 0);
                     self.unsent.extend(holders.map(|(_, store)| (store.port(), pack)));

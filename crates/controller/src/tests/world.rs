@@ -232,7 +232,7 @@ impl World {
         for (machine, shard) in machines.flat_map(|it| std::iter::repeat(it).zip(&write.shards)) {
             let store = fixtures::address(machine as u32, 0);
             let is_holder = stores.iter().any(|it| *it.1 == store && holders & 1 << it.0 != 0);
-            for &field in shard.fields.iter().filter(|_| is_holder) {
+            if let Some(&field) = shard.fields.first().filter(|_| is_holder) {
                 let pack = PackId { job, checkpoint: write.checkpoint, shard: shard.id, field };
                 self.store_pack(machine, pack);
             }

@@ -81,6 +81,11 @@ impl Evidence<'_> {
                 packs.push(pack(packs.len() as u32, field));
             }
         }
+        // The other fields of a bundle are in the packs that bear its first field's name.
+        for packs in fields.clone().into_values() {
+            let bundled = packs.iter().filter_map(|it| self.machines.fields.get(it)).flatten();
+            fields.extend(bundled.map(|&field| (field, packs.clone())));
+        }
         fields
     }
 

@@ -26,6 +26,8 @@ pub(super) struct Machines {
     pub stays: BTreeMap<Pack, Vec<Stay>>,
     /// How many partitions each pack has, if any copy was read.
     pub partitions: BTreeMap<Pack, u32>,
+    /// Likewise, its fields.
+    pub fields: BTreeMap<Pack, BTreeSet<u32>>,
     /// The times that each machine's log covers.
     pub watched: BTreeMap<String, Vec<RangeInclusive<u64>>>,
     pub unsound: Vec<(String, Pack, RangeInclusive<u64>)>,
@@ -94,6 +96,7 @@ impl Machines {
                 self.unsound.push((reading.machine.clone(), pack, reading.watched_us..=at));
                 self.lose(reading, pack, at);
             }
+            Sighting::Bundles(pack, ref fields) => _ = self.fields.insert(pack, fields.clone()),
             Sighting::Holds(pack, count) => _ = self.partitions.insert(pack, count),
             Sighting::Gone(pack) => self.lose(reading, pack, at),
             Sighting::Printed(index, line) => {

@@ -41,6 +41,8 @@ pub enum Sighting {
     Printed(u32, String),
     /// A sound copy has this many partitions.
     Holds(Pack, u32),
+    /// A sound copy has these fields.
+    Bundles(Pack, BTreeSet<u32>),
 }
 
 /// Appends to `out/disks-MACHINE.jsonl` what happens in the node's folder `data`, until `stop`.
@@ -100,10 +102,11 @@ impl Store {
                 Ok(None) => {}
                 Ok(Some((bytes, changed_us))) => {
                     self.files.insert(pack, changed_us);
-                    match pack.partitions_in(&bytes) {
-                        Some(count) => seen.extend([
+                    match pack.contents(&bytes) {
+                        Some((count, fields)) => seen.extend([
                             Sighting::Sound(pack, changed_us),
                             Sighting::Holds(pack, count),
+Sighting::Bundles(pack, fields),
                         ]),
                         None => seen.push(Sighting::Unsound(pack)),
                     }

@@ -12,8 +12,8 @@ use crate::{Host, World};
 
 #[derive(Default)]
 pub(super) struct Packs {
-    /// Every pack that a worker has made.
-    written: BTreeSet<PackId>,
+    /// Every pack that a worker has made, and the fields in it.
+    written: BTreeMap<PackId, BTreeSet<FieldId>>,
     /// For each field, the newest acknowledged checkpoint that wrote it.
     saved: BTreeMap<(JobId, FieldId), CheckpointId>,
     /// The machines on which a fault destroyed a sound copy.
@@ -25,18 +25,19 @@ impl Packs {
         // The caller checks against the driver's script that these are dead.
         self.saved.retain(|(of, field), _| *of != job || !left_out.contains(field));
         let own =
-            self.written.iter().filter(|pack| (pack.job, pack.checkpoint) == (job, checkpoint));
-        self.saved.extend(own.map(|pack| ((job, pack.field), checkpoint)));
+            self.written.iter().filter(|(pack, _)| (pack.job, pack.checkpoint) == (job, checkpoint));
+        self.saved.extend(own.flat_map(|it| it.1).map(|&field| ((job, field), checkpoint)));
     }
 
     fn is_saved(&self, pack: &PackId) -> bool {
-        self.saved.get(&(pack.job, pack.field)) == Some(&pack.checkpoint)
+        let mut fields = self.written.get(pack).into_iter().flatten();
+        fields.any(|&field| self.saved.get(&(pack.job, field)) == Some(&pack.checkpoint))
     }
 }
 
 impl Audit {
-    pub fn note_shard(&mut self, packs: impl Iterator<Item = PackId>) {
-        self.packs.written.extend(packs);
+    pub fn note_shard<'a>(&mut self, packs: impl Iterator<Item = &'a (PackId, pack::Contents)>) {
+        self.packs.written.extend(packs.map(|(id, all)| (*id, all.iter().map(|it| it.1).collect())));
     }
 }
 
@@ -62,7 +63,7 @@ impl World {
         let holders =
             |pack| disks.iter().filter(|(_, all)| all.contains(pack)).map(|d| d.0).collect();
         let packs = &self.audit.packs;
-        let saved = packs.written.iter().filter(|pack| pack.job == job && packs.is_saved(pack));
+        let saved = packs.written.keys().filter(|pack| pack.job == job && packs.is_saved(pack));
         saved.map(|pack| (*pack, holders(pack))).collect()
     }
 

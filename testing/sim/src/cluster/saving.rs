@@ -72,7 +72,7 @@ impl World {
     ) -> Rc<RefCell<Saving>> {
         let pieces =
             Vec::from_iter(Piece::all_of(assignment.job, &write, data).into_iter().map(Rc::new));
-        self.audit.note_shard(pieces.iter().flat_map(|it| it.ids()));
+        self.audit.note_shard(pieces.iter().flat_map(|it| &it.packs));
         if pieces.len() > 1 {
             self.count("a worker saves in pieces");
         }
@@ -164,7 +164,7 @@ impl World {
             let put = move |world: &mut Self, node| {
                 wanted.upgrade()?;
                 let packs =
-                    piece.packs.iter().map(|(id, all)| (*id, pack::encode(*id, all.clone())));
+                    piece.packs.iter().map(|(id, all)| (*id, pack::encode_bundle(*id, all.clone())));
                 world.store_packs(node, packs)
             };
             return self.call_store(pid, target, WRITE_TIMEOUT, put, done);

@@ -38,11 +38,11 @@ impl World {
                     return world
                         .tell_worker(pid, |engine| engine.on_restored(assignment, Err(pack)));
                 };
-                let parts = pack::decode(pack, &bytes).expect("a store gives only sound copies");
+                let parts = pack::decode_bundle(pack, &bytes).expect("a store gives only sound copies");
                 all.extend(
                     parts
                         .into_iter()
-                        .map(|(partition, data)| (partition, pack.field, pack.checkpoint, data)),
+                        .map(|(partition, field, data)| (partition, field, pack.checkpoint, data)),
                 );
                 if left == 1 {
                     world.tell_worker(pid, |engine| engine.on_restored(assignment, Ok(all)));
