@@ -27,7 +27,8 @@ impl Cuts {
     pub fn new(total_bytes: u64, state_bytes: u64, sizes: &[(FieldId, u64)]) -> Self {
         let pieces = (state_bytes / PIECE_BYTES_MIN).isqrt().min(PIECES_MAX);
         let total = sizes.iter().map(|it| it.1).fold(0, u64::saturating_add);
-        let (sizes, piece_size) = (sizes.iter().copied().collect(), (total / pieces.max(1)).saturating_add(1));
+        let (sizes, piece_size) =
+            (sizes.iter().copied().collect(), (total / pieces.max(1)).saturating_add(1));
         Self { total_bytes, pieces: pieces as u32, sizes, piece_size }
     }
 

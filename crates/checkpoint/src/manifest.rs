@@ -109,8 +109,11 @@ impl Sharding {
             let id = ShardId(self.writers.len() as u32);
             self.writers.push(self.holders.len() as u32);
             self.shards.extend(part.iter().map(|&partition| (partition, id)));
-            shards.extend(bundles.iter().cloned().map(|fields| {
-                Shard { id, partitions: part[0]..=part[part.len() - 1], holders: Vec::new(), fields }
+            shards.extend(bundles.iter().cloned().map(|fields| Shard {
+                id,
+                partitions: part[0]..=part[part.len() - 1],
+                holders: Vec::new(),
+                fields,
             }));
         }
         self.holders.push(holders.to_vec());
@@ -251,7 +254,9 @@ impl Manifest {
         );
         let bundled = BTreeMap::from_iter(bundles.iter().map(|it| (it[0], it[1..].to_vec())));
         let mut by_count = BTreeMap::<usize, Vec<_>>::new();
-        bundles.into_iter().for_each(|it| by_count.entry(copysets.shards(&it)).or_default().push(it));
+        bundles
+            .into_iter()
+            .for_each(|it| by_count.entry(copysets.shards(&it)).or_default().push(it));
         let mut cuts = vec![Sharding::default(); by_count.len()];
         let write = |(machine, mut partitions): (_, Vec<PartitionId>)| {
             if partitions.is_empty() || fields.is_empty() {
@@ -261,8 +266,8 @@ impl Manifest {
             let (holders, sets) = copysets.choices(machine);
             let (machines, stores): (Vec<_>, _) = holders.into_iter().cloned().unzip();
             let ways = cuts.iter_mut().zip(&by_count);
-            let shards = ways
-                .flat_map(|(cut, (&count, all))| cut.add(&partitions, count, &machines, all));
+            let shards =
+                ways.flat_map(|(cut, (&count, all))| cut.add(&partitions, count, &machines, all));
             Some(ShardWrite {
                 checkpoint,
                 shards: shards.collect(),
@@ -469,7 +474,11 @@ impl Manifest {
     }
 
     /// The fields of the bundle that this checkpoint began with `first`. Panics unless the checkpoint is in use.
-    pub fn fields_of(&self, first: FieldId, checkpoint: CheckpointId) -> impl Iterator<Item = FieldId> {
+    pub fn fields_of(
+        &self,
+        first: FieldId,
+        checkpoint: CheckpointId,
+    ) -> impl Iterator<Item = FieldId> {
         let others = self.cuts[&checkpoint].bundled.get(&first);
         std::iter::once(first).chain(others.into_iter().flatten().copied())
     }

@@ -58,8 +58,11 @@ impl Stores {
     /// Stores a worker's `bytes`. Its pieces take the main sets in turn.
     pub fn save(&mut self, job: JobId, write: &ShardWrite, bytes: u64, most_ms: u64) {
         let checkpoint = write.checkpoint;
-        let packs = Vec::from_iter(write.shards.iter().map(|shard| {
-            PackId { job, checkpoint, shard: shard.id, field: shard.fields[0] }
+        let packs = Vec::from_iter(write.shards.iter().map(|shard| PackId {
+            job,
+            checkpoint,
+            shard: shard.id,
+            field: shard.fields[0],
         }));
         let sets = write.sets[..write.main_sets.max(1) as usize].iter().cycle();
         for (&pack, set) in packs.iter().zip(sets) {

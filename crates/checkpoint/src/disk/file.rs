@@ -67,7 +67,10 @@ impl OpenFile {
         }
         let mut filled = 0;
         while filled < bytes.len() {
-            match self.read_block(offset + filled as u64, bytes.len() - filled)?.read(&mut bytes[filled..])? {
+            match self
+                .read_block(offset + filled as u64, bytes.len() - filled)?
+                .read(&mut bytes[filled..])?
+            {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                 count => filled += count,
             }
@@ -127,7 +130,8 @@ impl OpenFile {
             let start = offset - offset % ALIGNMENT;
             let needed = (offset + wanted as u64).next_multiple_of(ALIGNMENT) - start;
             let goes_on = offset > 0 && offset == self.held.end;
-            let block = &mut block[..if goes_on { BLOCK_BYTES } else { BLOCK_BYTES.min(needed as usize) }];
+            let block =
+                &mut block[..if goes_on { BLOCK_BYTES } else { BLOCK_BYTES.min(needed as usize) }];
             self.held = 0..0;
             self.held = start..start + self.persist(|file| file.read_at(block, start))? as u64;
         }

@@ -64,7 +64,8 @@ impl Export {
             let fields = manifest.fields_of(pack.field, pack.checkpoint);
             fields.filter(|it| contents.description.fields[it.index()].is_stored)
         };
-        let pieces = manifest.saved_pieces().into_iter().filter(|it| exported(it.0).next().is_some());
+        let pieces =
+            manifest.saved_pieces().into_iter().filter(|it| exported(it.0).next().is_some());
         let mut copying: BTreeMap<_, _> = pieces
             .map(|(pack, partitions)| {
                 (StoreRequestTarget::Pack(pack), StoreRequest::ExportPieces(pack, partitions))

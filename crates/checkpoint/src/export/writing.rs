@@ -50,7 +50,9 @@ fn run<D: Disk>(store: &Store<D>, id: &StoreRequestId, store_request: &StoreRequ
         }
         _ if is_sealed(folder)? => Ok(()),
         StoreRequest::Draft(contents, umask) => draft(folder, contents, umask.as_ref()),
-        StoreRequest::ExportPieces(pack, partitions) => export_pack(store, folder, *pack, partitions),
+        StoreRequest::ExportPieces(pack, partitions) => {
+            export_pack(store, folder, *pack, partitions)
+        }
         StoreRequest::ExportPage(pack, page) => {
             match page {
                 Some(page) => write_checked(&path_of(folder, pack), page)?,
@@ -67,7 +69,12 @@ fn run<D: Disk>(store: &Store<D>, id: &StoreRequestId, store_request: &StoreRequ
 }
 
 /// Writes these partitions, for each of a pack's fields that is exported.
-fn export_pack(store: &Store<impl Disk>, folder: &Path, pack: PackId, partitions: &[PartitionId]) -> Result<()> {
+fn export_pack(
+    store: &Store<impl Disk>,
+    folder: &Path,
+    pack: PackId,
+    partitions: &[PartitionId],
+) -> Result<()> {
     let description = folders::read_description(&folder.join(DRAFT))?;
     let mut fields = BTreeMap::<_, BTreeMap<_, _>>::new();
     for entry @ ((partition, field, _), _) in store.header(pack)?.extents() {
@@ -87,7 +94,11 @@ fn export_pack(store: &Store<impl Disk>, folder: &Path, pack: PackId, partitions
     Ok(())
 }
 
-fn array_of<'a>(folder: &'a Path, description: &'a Description, field: FieldId) -> Result<Array<'a>> {
+fn array_of<'a>(
+    folder: &'a Path,
+    description: &'a Description,
+    field: FieldId,
+) -> Result<Array<'a>> {
     let found = arrays(folder, description).nth(field.index());
     found.ok_or_else(|| unusable(folder, format!("its draft has no field {field}")))
 }

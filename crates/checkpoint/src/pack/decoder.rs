@@ -118,7 +118,8 @@ impl Decoder {
             }
             Stage::Data(id, field) => Ok((Stage::Checksum(id, field), CHECKSUM_BYTES as u64)),
             Stage::Checksum(partition, field) => {
-                let sound = self.gathered == checksum(self.id, partition, field, self.hasher.digest());
+                let sound =
+                    self.gathered == checksum(self.id, partition, field, self.hasher.digest());
                 sound.then(|| self.next_partition()).ok_or(Damage::Checksum(partition))
             }
             Stage::Whole | Stage::Damaged(_) => Ok((self.stage, 0)),

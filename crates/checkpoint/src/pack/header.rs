@@ -101,7 +101,12 @@ impl Header {
 
 /// The checksum that follows an entry's bytes, from their hash. It covers whose bytes they are
 /// too, so sound bytes in the wrong place do not pass.
-pub fn checksum(id: PackId, partition: PartitionId, field: FieldId, hash: u64) -> [u8; CHECKSUM_BYTES] {
+pub fn checksum(
+    id: PackId,
+    partition: PartitionId,
+    field: FieldId,
+    hash: u64,
+) -> [u8; CHECKSUM_BYTES] {
     let id = id_bytes(PackId { field, ..id });
     xxh3_64(&[&id[..], &partition.0.to_le_bytes(), &hash.to_le_bytes()].concat()).to_le_bytes()
 }

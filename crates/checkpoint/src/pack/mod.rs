@@ -74,7 +74,10 @@ pub fn decode(id: PackId, bytes: &[u8]) -> Result<Vec<(PartitionId, Buffer)>, Da
 }
 
 /// The contents of a whole pack, if it is sound and is the pack `id`.
-pub fn decode_bundle(id: PackId, bytes: &[u8]) -> Result<Vec<(PartitionId, FieldId, Buffer)>, Damage> {
+pub fn decode_bundle(
+    id: PackId,
+    bytes: &[u8],
+) -> Result<Vec<(PartitionId, FieldId, Buffer)>, Damage> {
     let mut decoder = Decoder::keeping(id);
     decoder.feed(bytes)?;
     decoder.finish()

@@ -50,7 +50,8 @@ impl<D: Disk> Store<D> {
         pack: PackId,
         wanted: Option<&[PartitionId]>,
     ) -> Result<PackReader<'_, D>, StoreError> {
-        let (listing, (file, mut header)) = self.open_copy(pack, || read_header(&self.disk, pack))?;
+        let (listing, (file, mut header)) =
+            self.open_copy(pack, || read_header(&self.disk, pack))?;
         let wanted: Option<BTreeSet<_>> = wanted.map(|wanted| wanted.iter().copied().collect());
         let is_wanted = |partition| wanted.as_ref().is_none_or(|all| all.contains(&partition));
         let mut extents = VecDeque::<Range<u64>>::new();
@@ -84,7 +85,10 @@ impl<D: Disk> Store<D> {
         let header = Header { id: pack, entries: vec![entry] }.encode();
         let (start, header) = (header.len() as u64, Some(header));
         let (extents, chunk, decoder) = ([extent].into(), vec![], Decoder::new(pack));
-        Ok((PackReader { store: self, pack, listing, file, header, extents, chunk, decoder }, start))
+        Ok((
+            PackReader { store: self, pack, listing, file, header, extents, chunk, decoder },
+            start,
+        ))
     }
 
     fn open_copy<T>(

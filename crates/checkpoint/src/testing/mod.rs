@@ -188,7 +188,8 @@ pub fn plain_write(
     stores: &[SocketAddr],
 ) -> ShardWrite {
     let partitions = PartitionId(0)..=PartitionId(u32::MAX);
-    let shard = |&it| Shard { id, partitions: partitions.clone(), holders: vec![], fields: vec![it] };
+    let shard =
+        |&it| Shard { id, partitions: partitions.clone(), holders: vec![], fields: vec![it] };
     let shards = fields.iter().map(shard).collect();
     let (stores, sets) = (stores.to_vec(), vec![(1 << stores.len()) - 1]);
     ShardWrite { checkpoint, shards, fields, stores, sets, ..ShardWrite::default() }

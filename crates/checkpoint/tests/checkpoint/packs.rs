@@ -103,11 +103,15 @@ prop_assert_eq!(decoder.finish(), Ok(owned));
 #[test]
 fn a_bundle_has_the_documented_layout_and_every_flipped_bit_in_it_is_caught() {
     let data = crate::bundle(&[4, 9], &[5]);
-    let id = |field| [&1_u64.to_le_bytes()[..], &2_u64.to_le_bytes(), &[3, 0, 0, 0, field, 0, 0, 0]].concat();
+    let id = |field| {
+        [&1_u64.to_le_bytes()[..], &2_u64.to_le_bytes(), &[3, 0, 0, 0, field, 0, 0, 0]].concat()
+    };
     let entry = |field| [&[0; 4][..], &5_u64.to_le_bytes(), &[field, 0, 0, 0]].concat();
-    let header = [b"STENPACK", &[2, 0, 0, 0, 2, 0, 0, 0][..], &id(4), &entry(4), &entry(9)].concat();
+    let header =
+        [b"STENPACK", &[2, 0, 0, 0, 2, 0, 0, 0][..], &id(4), &entry(4), &entry(9)].concat();
     let sum = |bytes: &[u8]| xxh3_64(bytes).to_le_bytes();
-    let sealed = |field, data: &[u8]| [data, &sum(&[&id(field)[..], &[0; 4], &sum(data)].concat())].concat();
+    let sealed =
+        |field, data: &[u8]| [data, &sum(&[&id(field)[..], &[0; 4], &sum(data)].concat())].concat();
     let [first, second] = [sealed(4, &data[0].2), sealed(9, &data[1].2)];
     let bytes = [&header[..], &sum(&header), &first, &second].concat();
     assert_eq!(pack::encode_bundle(pack_id(4), data), bytes);

@@ -275,6 +275,8 @@ fn a_partition_is_read_from_a_bundle_with_all_its_fields() {
     for wanted in (0..4).map(PartitionId) {
         let part = pack::decode_bundle(id, &store.get(id, Some(&[wanted])).unwrap()).unwrap();
         let expected = contents.iter().filter(|it| it.0 == wanted);
-        assert!(part.iter().map(|it| (it.0, it.1, &it.2)).eq(expected.map(|it| (it.0, it.1, &*it.2))));
+        assert!(
+            part.iter().map(|it| (it.0, it.1, &it.2)).eq(expected.map(|it| (it.0, it.1, &*it.2)))
+        );
     }
 }

@@ -149,7 +149,9 @@ fn the_work_of_a_silent_driver_is_saved_before_another_may_begin() {
 fn large_fields_that_have_not_changed_are_read_again_once_in_each_interval() {
     let (mut world, mut driver) =
         running(3, |spec| (spec.checkpoint_every_ms, spec.work_lost_max_ms) = (Some(60_000), None));
-    world.machines.iter_mut().for_each(|machine| machine.pack_bytes = 8 << 20);
+    for machine in &mut world.machines {
+        (machine.pack_bytes, machine.worker.load) = (8 << 20, Some((0, 64 << 20)));
+    }
     for id in 1..8 {
         let field = Field::new(format!("depth{id}"), Layout::List(Dtype::F64));
         let slice = Slice { partition: PartitionId(0), offset: 0, bytes: vec![0; 8].into() };

@@ -106,7 +106,7 @@ impl Store {
                         Some((count, fields)) => seen.extend([
                             Sighting::Sound(pack, changed_us),
                             Sighting::Holds(pack, count),
-Sighting::Bundles(pack, fields),
+                            Sighting::Bundles(pack, fields),
                         ]),
                         None => seen.push(Sighting::Unsound(pack)),
                     }

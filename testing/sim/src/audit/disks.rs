@@ -24,8 +24,10 @@ impl Packs {
     pub fn acknowledge(&mut self, job: JobId, checkpoint: CheckpointId, left_out: &[FieldId]) {
         // The caller checks against the driver's script that these are dead.
         self.saved.retain(|(of, field), _| *of != job || !left_out.contains(field));
-        let own =
-            self.written.iter().filter(|(pack, _)| (pack.job, pack.checkpoint) == (job, checkpoint));
+        let own = self
+            .written
+            .iter()
+            .filter(|(pack, _)| (pack.job, pack.checkpoint) == (job, checkpoint));
         self.saved.extend(own.flat_map(|it| it.1).map(|&field| ((job, field), checkpoint)));
     }
 
@@ -37,7 +39,9 @@ impl Packs {
 
 impl Audit {
     pub fn note_shard<'a>(&mut self, packs: impl Iterator<Item = &'a (PackId, pack::Contents)>) {
-        self.packs.written.extend(packs.map(|(id, all)| (*id, all.iter().map(|it| it.1).collect())));
+        self.packs
+            .written
+            .extend(packs.map(|(id, all)| (*id, all.iter().map(|it| it.1).collect())));
     }
 }
 

@@ -163,8 +163,10 @@ impl World {
         let Some(source) = from.map(|it| save.write.stores[it]) else {
             let put = move |world: &mut Self, node| {
                 wanted.upgrade()?;
-                let packs =
-                    piece.packs.iter().map(|(id, all)| (*id, pack::encode_bundle(*id, all.clone())));
+                let packs = piece
+                    .packs
+                    .iter()
+                    .map(|(id, all)| (*id, pack::encode_bundle(*id, all.clone())));
                 world.store_packs(node, packs)
             };
             return self.call_store(pid, target, WRITE_TIMEOUT, put, done);

@@ -38,7 +38,8 @@ impl World {
                     return world
                         .tell_worker(pid, |engine| engine.on_restored(assignment, Err(pack)));
                 };
-                let parts = pack::decode_bundle(pack, &bytes).expect("a store gives only sound copies");
+                let parts =
+                    pack::decode_bundle(pack, &bytes).expect("a store gives only sound copies");
                 all.extend(
                     parts
                         .into_iter()
