@@ -2,7 +2,7 @@
 
 use stencil_protocol::client::{Moves, Request};
 use stencil_protocol::peer::{Content, Header, Transfer};
-use stencil_sim::{Entry, ring_with_table};
+use stencil_sim::{Entry, Rates, ring_with_table};
 
 use crate::*;
 
@@ -196,19 +196,19 @@ fn a_field_that_was_written_since_its_save_comes_from_its_old_owner() {
 
 #[test]
 fn a_move_outlives_rotten_copies_and_needs_none() {
-    for rotten in 1..=3 {
-        let mut world = saved_ring(rotten, u64::MAX);
+    for sound in [1, 0] {
+        let mut world = saved_ring(0, u64::MAX);
         move_all(&mut world);
         wait(&mut world, |it| matches!(it, Moment::PatchSent(_)).then_some(()));
-        for (pack, hosts) in world.holders(JOB) {
+        for (nth, (pack, mut hosts)) in world.holders(JOB).into_iter().enumerate() {
             let name = stencil_checkpoint::pack::file_name(pack);
-            let count = if rotten == 3 { hosts.len() } else { rotten as usize };
-            hosts.iter().take(count).for_each(|&host| world.corrupt(host, &name));
+            hosts.rotate_left(nth % 3);
+            hosts.iter().skip(sound).for_each(|&host| world.corrupt(host, &name));
         }
         let counts = conclude(world);
         assert_eq!(rollbacks(&counts), 0);
         assert!(counts["a holder fails a read"] > 0);
-        assert_eq!(counts.contains_key(NOT_READ), rotten == 3);
+        assert_eq!(counts.contains_key(NOT_READ), sound == 0);
     }
 }
 
@@ -232,5 +232,66 @@ fn a_move_that_reads_stores_outlives_any_loss_at_any_stage() {
         }
         world.run_for(30 * SECOND);
         assert_eq!(rollbacks(&conclude(world)), u64::from(seed % 5 < 3), "seed {seed}");
+    }
+}
+
+/// A ring that pauses for its saves, and rewrites its table in every step. Its first save is saved.
+fn pausing_ring() -> World {
+    let quick = Setup { move_budget: 1 << 10, task_time: 10 * MS, ..setup(0, 6) };
+    let large = Setup { reported_state_bytes: Some(256 << 20), latency: 10 * MS, ..quick };
+    let mut world = World::new(large);
+    world.run_for(2 * SECOND);
+    for host in world.machine_hosts() {
+        world.set_rates(host, Rates { link: SECOND, disk: SECOND / 4 });
+    }
+    let spec = JobSpec { work_lost_max_ms: Some(2_000), balance: false, ..job_spec(NAME) };
+    let program = ring_with_table(1, TABLES as u32, 150);
+    world.add_job(JobSpec { workers: Some(4), ..spec }, program, false);
+    wait_for_event(&mut world, is_saved);
+    world
+}
+
+/// The same, as a request to move everything is made at this time.
+fn moving_at(time: u64) -> World {
+    let mut world = pausing_ring();
+    world.run_for(time - world.now);
+    move_all(&mut world);
+    world
+}
+
+/// Times for that request, from the next acknowledgement back, and how many partitions are then read.
+fn reads_by_time() -> impl Iterator<Item = (u64, u64)> {
+    let mut world = pausing_ring();
+    wait(&mut world, |it| matches!(it, Moment::Proposed(_, Entry::Acknowledge)).then_some(()));
+    let times = (0..10).map(move |nth| world.now - nth * 80 * MS);
+    times.map(|time| (time, conclude(moving_at(time)).get(READ).copied().unwrap_or(0)))
+}
+
+#[test]
+fn a_patch_reads_a_paused_save_only_if_it_is_whole_and_no_task_has_run_since() {
+    let mut reads = Vec::from_iter(reads_by_time().map(|it| it.1));
+    reads.dedup();
+    assert_eq!(reads, [0, TABLES, 0]);
+}
+
+#[test]
+fn a_patch_at_a_pause_outlives_any_loss_at_any_stage() {
+    let (time, _) = reads_by_time().find(|it| it.1 > 0).unwrap();
+    for case in 0..32 {
+        let mut world = moving_at(time);
+        wait(&mut world, |it| matches!(it, Moment::Committed(Entry::Patch)).then_some(()));
+        world.run_for(case / 4 * 15 * MS);
+        let workers = world.pids(Role::Worker);
+        let find =
+            |is_busy| workers.iter().find(|&&it| world.assignment_of(it).is_some() == is_busy);
+        let (busy, idle) = (*find(true).unwrap(), *find(false).unwrap());
+        match case % 4 {
+            0 => world.kill(busy),
+            1 => world.power_off(world.host_of(busy)),
+            2 => world.power_off(world.host_of(idle)),
+            _ => world.kill(world.leader().unwrap()),
+        }
+        world.run_for(30 * SECOND);
+        assert_eq!(rollbacks(&conclude(world)), u64::from(case % 4 < 2), "case {case}");
     }
 }
