@@ -262,3 +262,28 @@ fn the_balancer_relieves_a_hot_worker_and_says_why() {
     });
     assert_eq!(rollbacks(&bed), 0);
 }
+
+/// The sum of a figure over the lines in which the workers say that partitions have arrived.
+fn arrived(bed: &Bed, figure: &str) -> u64 {
+    let log = |machine| bed.local.folder().join(format!("m{machine}/logs/worker-0.log"));
+    let text = String::from_iter((0..4).map(|it| std::fs::read_to_string(log(it)).unwrap()));
+    let lines = text.lines().filter_map(|it| serde_json::from_str::<serde_json::Value>(it).ok());
+    lines.filter_map(|line| line[figure].as_u64()).sum()
+}
+
+#[test]
+fn saved_partitions_come_from_stores_and_from_their_owners_once_they_have_changed() {
+    let bed = Bed::new(4, 1);
+    let mut twins = Twins::new(&bed, JobSpec { checkpoint_every_ms: Some(3_600_000), ..spec() });
+    let (folder, state) = (tempfile::tempdir().unwrap(), u64::from(PARTITIONS) * WORDS * 8);
+    // An export takes a checkpoint at once.
+    bed.lab().ask(&format!("export j {}", folder.path().display()));
+    // The halos are as large as the fields here, and each move sends them.
+    for states_sent in [1, 3] {
+        bed.lab().ask(&format!("move j --count {PARTITIONS}"));
+        twins.step_and_compare();
+        eventually("they log it", || arrived(&bed, "from_old_owners") / state == states_sent);
+        assert_eq!(arrived(&bed, "from_stores"), state);
+    }
+    assert_eq!(rollbacks(&bed), 0);
+}
