@@ -122,3 +122,8 @@ One pair in turn, on 32 shared virtual machines: three controllers, and 29 worke
 **Saves no longer have much of a tail, and the steps are now most of the time.** The 4,277 steps that ran took about 370 s, against 86 s of tasks. So the next gain must come from leaving the sick machines.
 Saves go at the machines' mean rate, so only fewer bytes would shorten them. In both runs the cut came during the second save, which was thrown away with the minute before it.
 With pieces, a stopping move of 18 s also fell within the replay, which is why that stall was longer. One pair cannot show how much of the difference in steps is the machines' noise.
+
+## After leaving sick machines
+
+**The question.** The choice of machines rests on recorded stolen times and on stand-ins, whose noise does not depend on their load. On 32 separate machines, does it halve the step, what does a move at a pause cost,
+and is the goodput twice 82057b98's? Fewer machines would seldom include a sick one.
