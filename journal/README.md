@@ -20,6 +20,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [latency.md](latency.md): halos between machines: merging packets within slack, task order, pinning, and the bound that latency sets.
 - [giving-way.md](giving-way.md): late halos were waiting for CPUs; cores give way, stay awake for tight partitions, and are freed when starved.
 - [four-copies.md](four-copies.md): halos are encrypted in place, in records of our own; against MPI, half of what is left is the controllers.
+- [ordinary-hosts.md](ordinary-hosts.md): large packets, loopback, the stack's limit, sockets and reserved CPUs.
 - [one-policy.md](one-policy.md): the rules for pinning, spinning and coalescing, none of which knows about the loopback, and what each is worth.
 - [resting-cores.md](resting-cores.md): spinning cores use up a virtual machine's allowance, and sleeping ones lose their place on a crowded host, so each worker measures which costs it less.
 - [task-rate.md](task-rate.md): the engine's lock, and not packets, limited the task rate; cores take short tasks in batches.
@@ -33,6 +34,7 @@ An entry describes the code as it was then, so it may name files that have since
 ## Control
 
 - [client.md](client.md): a statement stream that never depends on timing; dial every controller but ask one; reading a lagged reduction costs messages, not time.
+- [grants-down-a-tree.md](grants-down-a-tree.md): a large job's grants go down the reduction tree, and its reports come up it, as a fast path only.
 - [grants.md](grants.md): grants are sized by count and run ahead by time; what the controller costs at 1,200 and 12,000 workers.
 - [control-flow.md](control-flow.md): branches and breaks on the workers from one forward jump; what may be skipped counts for nothing afterwards; histories as registers.
 - [quiet-control.md](quiet-control.md): commits are spaced by time while grants stay sized by count; why a driver's read still takes two trips through the log.

@@ -38,7 +38,10 @@ each has a TLS connection to the leader, and they reach each other through chann
 
 The tree begins at 256 ranks. There it saves about 5 ms, which four hops of 1 ms would nearly use up. That threshold is reasoned, and was not measured on separate machines.
 
+**What stands in the way of 20 ms at 12,000.** The leader still takes each rank's report. In a profile on a busy host, reports were 44% of its turns, spread over five ordered maps, and the balancer's windows 29%.
+Only a merged watermark, with each rank's figures sent a few times a second, would end that.
+
 ## Wrong guesses
 
 - **A new leader was thought to need nothing.** The simulator found a job that hung after a failover: a rank's report waited in the tree for a grant that the old leader had relayed, and the new one had no reason to repeat. A new session now sends all earlier grants' reports directly.
-- **A second was thought to be longer than any grant.** Grants of 64 blocks last longer, so the leader repeated most of them. The patience now includes the time that the blocks should take.
+- **A second was thought to be longer than any grant.** Grants of 64 blocks last longer, so the leader repeated most of them. The patience now includes the time that the last grant took.

@@ -14,8 +14,8 @@ use crate::state::{Batch, Job};
 /// Grants go down the reduction tree from this many ranks on. With fewer, its hops take longer than
 /// the leader needs for a message to each (`journal/grants-down-a-tree.md`).
 const RELAY_RANKS_MIN: usize = 256;
-/// Relayed grants are repeated directly once none has been finished for this long. That makes good
-/// whatever the tree has lost, and shows which ranks are behind.
+/// Relayed grants are repeated directly once the next takes this much longer than the last. That
+/// makes good whatever the tree has lost, and shows which ranks are behind.
 const RELAY_PATIENCE_MS: u64 = 1_000;
 
 /// So many ranks are sent their shares in one turn. Each takes the leader about 0.1 ms.
@@ -69,8 +69,11 @@ pub struct Ranks {
     /// For the end of each unfinished batch: its start, and how many ranks have yet to finish it. So
     /// a report costs O(log batches), and finding the watermark takes no scan of the ranks.
     owed: BTreeMap<Position, (Position, usize)>,
-    /// While relayed grants may be unfinished: how far all ranks have come, and since when.
-    relay_progress: Option<(Position, u64)>,
+    /// Whether some grants have only gone down the tree.
+    has_relayed: bool,
+    /// How far all ranks have come, since when they have owed more, and how long the last advance took.
+    progress: (Position, u64),
+    last_wait_ms: u64,
     /// The first fault, other than a lost rank, that only a rollback can fix.
     fault: Option<String>,
     /// The latest proposal to change ranks or placement. Only one is in flight.
@@ -227,7 +230,7 @@ impl Ranks {
             self.owed.insert(batch.until, (batch.from, ranks.len()));
             self.dispatched = batch.until;
             if ranks.len() >= relay_from.unwrap_or(RELAY_RANKS_MIN) && self.relay(job, batch, out) {
-                self.relay_progress.get_or_insert((self.finished(), now_ms));
+                self.has_relayed = true;
                 continue;
             }
             for rank in ranks {
@@ -276,11 +279,13 @@ impl Ranks {
 
     /// Repeats the relayed grants to all, if they are late.
     pub fn review_relayed(&mut self, job: &Job, now_ms: u64, out: &mut Output) {
-        let Some((finished, since_ms)) = self.relay_progress else { return };
-        if finished < self.finished() || self.owed.is_empty() {
-            self.relay_progress = Some((self.finished(), now_ms));
-        } else if now_ms > since_ms + RELAY_PATIENCE_MS {
-            self.relay_progress = None;
+        let (finished, waited_ms) = (self.finished(), now_ms - self.progress.1);
+        if self.progress.0 < finished {
+            (self.progress, self.last_wait_ms) = ((finished, now_ms), waited_ms);
+        } else if self.owed.is_empty() {
+            self.progress.1 = now_ms;
+        } else if self.has_relayed && waited_ms > RELAY_PATIENCE_MS + self.last_wait_ms {
+            self.has_relayed = false;
             job.allocation.iter().for_each(|(id, _)| self.repeat_relayed(job, id, out));
         }
     }
