@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::TryFutureExt;
 use futures_util::future::select_ok;
 use parking_lot::Mutex;
-use stencil_model::{Buffer, FieldId, PartitionId};
+use stencil_model::PartitionId;
 use stencil_net::{Access, BulkKey, BulkReceiver, Connection, Frame};
-use stencil_protocol::worker::PackRead;
+use stencil_protocol::worker::{PackRead, SavedField};
 use stencil_protocol::{PackId, Timeouts};
 use tokio::task::JoinSet;
 
@@ -19,6 +19,19 @@ use crate::StoreError;
 use crate::pack::{Decoder, file_name};
 
 const READS_AT_ONCE: usize = 8;
+/// The time over which the present rate of reading is measured.
+const RATE_WINDOW: Duration = Duration::from_millis(400);
+
+/// What the reads of one call of [`read_packs`] share.
+struct Reading {
+    access: Access,
+    timeouts: Timeouts,
+    began: Instant,
+    /// The bytes that have come from other machines, and from the reader's own.
+    bytes: Mutex<[u64; 2]>,
+    /// Holders that have failed a read, and are tried last.
+    suspects: Mutex<BTreeSet<SocketAddr>>,
+}
 
 /// Reads partitions from several stores at once, or names a pack of which no holder gave a sound
 /// copy. Every byte returned has matched the checksum that its writer made. Each read is a task of its
@@ -27,29 +40,48 @@ pub async fn read_packs(
     access: &Access,
     timeouts: Timeouts,
     reads: &[PackRead],
-) -> Result<Vec<(PartitionId, FieldId, Buffer)>, PackId> {
-    let suspects = Arc::new(Mutex::new(BTreeSet::new()));
+) -> Result<Vec<SavedField>, PackId> {
+    let (access, began, (bytes, suspects)) = (access.clone(), Instant::now(), Default::default());
+    let all = Arc::new(Reading { access, timeouts, began, bytes, suspects });
     let (mut waiting, mut running, mut partitions) = (reads.iter(), JoinSet::new(), Vec::new());
     loop {
         for read in waiting.by_ref().take(READS_AT_ONCE - running.len()) {
-            let (access, read, suspects) = (access.clone(), read.clone(), suspects.clone());
-            running.spawn(async move { read_pack(&access, timeouts, &read, &suspects).await });
+            running.spawn(race(all.clone(), read.clone()));
         }
         match running.join_next().await {
-            None => return Ok(partitions),
+            None => break,
             Some(Ok(read)) => partitions.extend(read?),
             Some(Err(error)) => std::panic::resume_unwind(error.into_panic()),
         }
     }
+    let (ms, [from_others, from_own]) = (began.elapsed().as_millis() as u64, *all.bytes.lock());
+    tracing::info!(ms, from_own, from_others, "packs are read from stores");
+    Ok(partitions)
 }
 
-/// `suspects` are holders that have failed another read, and are tried last.
-async fn read_pack(
-    access: &Access,
-    timeouts: Timeouts,
-    read: &PackRead,
-    suspects: &Mutex<BTreeSet<SocketAddr>>,
-) -> Result<Vec<(PartitionId, FieldId, Buffer)>, PackId> {
+/// Once all reads together bring under half of what the link has brought on average, their holders are
+/// what delays them. The read then goes on, but the others are asked too (`journal/moves-by-reference.md`).
+async fn race(all: Arc<Reading>, read: PackRead) -> Result<Vec<SavedField>, PackId> {
+    let rival = async {
+        let mut is_idle = false;
+        while !is_idle {
+            let before: u64 = all.bytes.lock().iter().sum();
+            tokio::time::sleep(RATE_WINDOW).await;
+            let [others, own] = *all.bytes.lock();
+            let usual = others as f64 * RATE_WINDOW.div_duration_f64(all.began.elapsed());
+            is_idle = ((others + own - before) as f64) < usual / 2.0;
+        }
+        let holders = read.holders.iter().skip(1).copied().collect();
+        read_pack(&all, &PackRead { holders, is_first_own: false, ..read.clone() }).await
+    };
+    tokio::select! {
+        outcome = read_pack(&all, &read) => outcome,
+        Ok(partitions) = rival => Ok(partitions),
+    }
+}
+
+async fn read_pack(all: &Reading, read: &PackRead) -> Result<Vec<SavedField>, PackId> {
+    let Reading { access, timeouts, suspects, bytes, .. } = all;
     let mut holders = read.holders.clone();
     let known = suspects.lock().clone();
     holders.sort_by_key(|holder| known.contains(holder));
@@ -61,7 +93,7 @@ async fn read_pack(
         let (stores, timeout) = turn.map_or((holders.clone(), long), |store| (vec![store], brief));
         let (failed, why) = match first_to_answer(access, &stores, timeout, read).await {
             Err(why) => (stores, why),
-            Ok((store, download)) => match receive(download, read).await {
+            Ok((store, download)) => match receive(store, download, read, bytes).await {
                 Err(why) => (vec![store], why),
                 Ok(contents) => return Ok(contents),
             },
@@ -89,12 +121,17 @@ async fn first_to_answer(
 }
 
 async fn receive(
+    store: SocketAddr,
     mut download: Download,
     read: &PackRead,
-) -> Result<Vec<(PartitionId, FieldId, Buffer)>, StoreError> {
+    bytes: &Mutex<[u64; 2]>,
+) -> Result<Vec<SavedField>, StoreError> {
     let mut decoder = Decoder::keeping(read.pack);
     while !decoder.is_whole() {
-        decoder.feed(download.next_chunk().await?)?;
+        let chunk = download.next_chunk().await?;
+        bytes.lock()[usize::from(read.is_first_own && store == read.holders[0])] +=
+            chunk.len() as u64;
+        decoder.feed(chunk)?;
     }
     let partitions = decoder.finish()?;
     let asked: BTreeSet<_> = read.partitions.iter().collect();
@@ -102,7 +139,7 @@ async fn receive(
     if asked != given {
         return Err(StoreError::Remote("it sent other partitions than those asked for".into()));
     }
-    Ok(partitions)
+    Ok(partitions.into_iter().map(|it| (it.0, it.1, read.pack.checkpoint, it.2)).collect())
 }
 
 /// The stores to try in turn, and how long each may be silent.

@@ -107,9 +107,11 @@ async fn a_shard_of_many_shapes_comes_back_from_any_holder() {
     let reads = (0..).zip(&fields).map(|(f, data)| read_all(f, data, &[holders[f as usize % 3]]));
     let mut restored =
         read_packs(&access, Default::default(), &reads.collect::<Vec<_>>()).await.unwrap();
-    restored.sort_by_key(|&(partition, field, _)| (field, partition));
-    let with_field =
-        |(f, data)| owned(data).into_iter().map(move |(id, data)| (id, FieldId(f), data));
+    restored.sort_by_key(|&(partition, field, ..)| (field, partition));
+    let checkpoint = pack_id(0).checkpoint;
+    let with_field = |(f, data)| {
+        owned(data).into_iter().map(move |(id, data)| (id, FieldId(f), checkpoint, data))
+    };
     assert!(restored.into_iter().eq((0..).zip(&fields).flat_map(with_field)));
     nodes[0].server.obey(StoreOrder::Delete((0..40).map(pack_id).collect()));
     until(|| nodes[0].pack_files() == 0).await;
@@ -171,7 +173,8 @@ async fn a_read_passes_over_silent_empty_and_corrupt_holders() {
     corrupt.corrupt();
     let holders = [silent.local_addr().unwrap(), empty.addr(), corrupt.addr(), sound.addr()];
     let read = PackRead { partitions: vec![PartitionId(1)], ..read_all(0, &data, &holders) };
-    let expected = vec![(PartitionId(1), FieldId(0), owned(&data).remove(1).1)];
+    let expected =
+        vec![(PartitionId(1), FieldId(0), pack_id(0).checkpoint, owned(&data).remove(1).1)];
     assert_eq!(read_packs(&access, Default::default(), &[read]).await, Ok(expected));
     assert_eq!(corrupt.event().await, FromNode::Lost(pack_id(0)));
     sound.corrupt();
@@ -179,6 +182,26 @@ async fn a_read_passes_over_silent_empty_and_corrupt_holders() {
         read_packs(&access, Default::default(), &[read_all(0, &data, &holders[1..])]).await,
         Err(pack_id(0))
     );
+}
+
+/// The timeouts are far longer than the test waits, so only a second read can finish.
+#[tokio::test]
+async fn a_read_that_a_holder_delays_is_also_asked_of_the_next() {
+    let data = partitions(&[1 << 20, 1 << 20]);
+    let (access, [first, second, _]) = two_copies(&data).await;
+    let slow = TcpListener::bind("127.0.0.1:0").unwrap();
+    let holders = [[first.addr(), second.addr()], [slow.local_addr().unwrap(), second.addr()]];
+    let read = |id| PackRead {
+        partitions: vec![PartitionId(id)],
+        ..read_all(0, &data, &holders[id as usize])
+    };
+    let (patient, reads) =
+        (stencil_protocol::Timeouts::new(1_000, 600_000).unwrap(), [read(0), read(1)]);
+    assert!(patient.store_read_ms()[0] > 120_000);
+    let read = tokio::time::timeout(Duration::from_secs(120), read_packs(&access, patient, &reads));
+    let mut read = read.await.unwrap().unwrap();
+    read.sort_by_key(|it| it.0);
+    assert!(read.into_iter().map(|it| (it.0, it.3)).eq(owned(&data)));
 }
 
 #[tokio::test]

@@ -53,18 +53,7 @@ impl Transfers {
 
     pub fn restore(&mut self, reads: Vec<PackRead>, then: impl FnOnce(Restored) + Send + 'static) {
         let (access, timeouts) = (self.access.clone(), self.timeouts);
-        let restore = async move {
-            let (mut reads, mut all) = (reads, Vec::new());
-            reads.sort_by_key(|read| read.pack.checkpoint);
-            for reads in reads.chunk_by(|a, b| a.pack.checkpoint == b.pack.checkpoint) {
-                let from = reads[0].pack.checkpoint;
-                match read_packs(&access, timeouts, reads).await {
-                    Ok(read) => all.extend(read.into_iter().map(|it| (it.0, it.1, from, it.2))),
-                    Err(pack) => return then(Err(pack)),
-                }
-            }
-            then(Ok(all))
-        };
+        let restore = async move { then(read_packs(&access, timeouts, &reads).await) };
         self.restore = Some(self.runtime.spawn(restore).abort_handle());
     }
 

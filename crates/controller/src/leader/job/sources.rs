@@ -19,7 +19,7 @@ const HANDICAP: usize = 4;
 pub struct Sources {
     /// The batches before this have had their advice.
     advised: (Attempt, Position),
-    /// The end of the latest patch that had some, and when, until the ranks have finished it.
+    /// The end of the latest patch with moves, and when it was granted, until the ranks have finished it.
     timed: Option<((Attempt, Position), u64)>,
 }
 
