@@ -260,10 +260,14 @@ class TiledField(Field):
         """The items with these ascending indices on each axis."""
         land = cf.no_data(self.dtype) if land is None else land
         shape, grid = [len(items) for items in wanted], self.grid
-        has_gaps = len(grid.partitions) < prod(grid.tiles)
+        near = grid._tiling.near([wanted[axis] for axis in self._layout.split])
+        present = self._job.partitions
+        places = (bisect_left(present, it) for it in near)
+        tiles = [it for it, at in zip(near, places, strict=True) if it in present[at : at + 1]]
+        has_gaps = len(tiles := grid._among(tiles)) < len(near)
         whole = np.full(shape, land, self.dtype) if has_gaps else np.empty(shape, self.dtype)
         parts = {}
-        for partition in grid.partitions:
+        for partition in tiles:
             spans = zip(wanted, self.index(partition), strict=True)
             box = (slice(bisect_left(it, s.start), bisect_left(it, s.stop)) for it, s in spans)
             if (part := whole[tuple(box)]).size:

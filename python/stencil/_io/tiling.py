@@ -100,6 +100,13 @@ class Tiling:
         first, last = ((end * tiles - 1) // length for end in (cells.start + 1, cells.stop))
         return range(first, last + 1)
 
+    def near(self, items: list[range]) -> list[int]:
+        """The tiles that may hold the cells or faces with these ascending indices on each axis."""
+        ends = zip(items, self.shape, strict=True)
+        spans = (slice(max(it.start - 1, 0), min(it.stop, cells)) for it, cells in ends)
+        places = np.ix_(*(self.covering(axis, span) for axis, span in enumerate(spans)))
+        return list(np.ravel_multi_index(places, self.tiles).ravel().tolist())
+
 
 @dataclass(frozen=True, eq=False)
 class Numbering:

@@ -53,15 +53,17 @@ impl Inventory {
     pub(super) fn packs_to_evacuate(&self) -> BTreeSet<PackId> {
         let packs = self.drained.iter().flat_map(|name| self.packs_on(name));
         let wanted = self.copies_possible();
-        packs.filter(|&pack| self.is_short_without_drained(pack, wanted)).collect()
+        // Most have no copy to spare, which is known without comparing names.
+        let has_spare = |pack| self.holders(pack).nth(wanted).is_some();
+        packs.filter(|&it| !has_spare(it) || self.is_short_without_drained(it, wanted)).collect()
     }
 
     /// Whether enough machines that are not drained have, or can take, each of this machine's copies.
     pub fn can_evacuate<'a>(&self, name: &MachineName, owner: impl Fn(JobId) -> Owner<'a>) -> bool {
-        let takers = self.takers().count();
+        let takers = self.takers().take(COPIES).count();
         let others =
             |pack| takers + self.staying_holders(pack).filter(|it| !self.is_taker(it)).count();
-        self.staying().count() >= self.copies_possible()
+        self.staying().take(COPIES).count() >= self.copies_possible()
             && self.packs_on(name).all(|pack| self.copies_wanted(pack, &owner) <= others(pack))
     }
 

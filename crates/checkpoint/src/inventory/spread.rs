@@ -153,6 +153,9 @@ impl Inventory {
 
     /// The exposed packs whose grace is over. Those with too few copies are repaired anyway.
     pub(super) fn packs_to_spread(&mut self) -> Vec<PackId> {
+        if self.spread.unavoidable.is_none() {
+            return Vec::new();
+        }
         let is_due =
             |this: &Self, pack| this.holders(pack).count() >= COPIES && this.is_exposed(pack);
         let mut suspects = std::mem::take(&mut self.spread.suspects);

@@ -114,10 +114,11 @@ impl Leader {
         if self.registry.machine_on(conn).is_some() {
             return self.hang_up(state, conn);
         }
-        let shares = |&(name, other): &(&MachineName, &Node)| {
-            *name != machine && other.marks.overlap(&hello.marks)
-        };
-        if let Some((other, _)) = self.registry.connected_nodes().find(shares) {
+        let shares = |it: &Node| it.conn.is_some() && it.marks.overlap(&hello.marks);
+        let mut others = self.folders.note(&machine, &hello.marks).into_iter();
+        if let Some(other) =
+            others.find(|&it| *it != machine && self.registry.node(it).is_some_and(shares))
+        {
             let why = format!(
                 "the node of `{other}` has the same folder, {}, so their copies would be one; give \
                  each node a --data folder of its own, and not a copy of one that is in use",
