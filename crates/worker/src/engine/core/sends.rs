@@ -16,6 +16,8 @@ use crate::engine::tape::{Cursor, Exchange, Stamp, Tape, Work};
 
 /// A halo travels in one frame of the mesh, which holds 1 GiB with its header.
 const HALO_BYTES_MAX: usize = 1000 << 20;
+/// A core keeps no buffer beyond this size for its next halos.
+const KEPT_BYTES_MAX: usize = 16 << 20;
 
 /// The sends of one task, and their halos.
 #[derive(Default)]
@@ -98,7 +100,8 @@ impl Sends {
                 }
                 continue;
             }
-            if stored.is_shared() && are_messages(schema, exchange) {
+            let is_huge = stored.len() > KEPT_BYTES_MAX && !schema.fills_margins(exchange.channel);
+            if stored.is_shared() && (is_huge || are_messages(schema, exchange)) {
                 // Their readers will want them there, and would otherwise hold two copies.
                 own.iter_mut().for_each(|halo| halo.data = stored.alike(0));
             }
@@ -192,7 +195,7 @@ impl Outgoing<'_> {
             data,
         );
         // This buffer's next halo may stay on the worker, and would take a message's memory along.
-        if are_messages(schema, self.exchange) {
+        if are_messages(schema, self.exchange) || data.len() > KEPT_BYTES_MAX {
             *data = Buffer::default();
         }
     }
