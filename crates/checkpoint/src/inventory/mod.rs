@@ -152,7 +152,7 @@ impl Inventory {
         self.spread.suspect(machine.packs.iter().copied(), self.now_ms + self.grace_ms);
         self.machines.insert(name.clone(), machine);
         // A new leader may begin a checkpoint before its first reconciliation.
-        self.review_spread();
+        self.review_spread_for(name);
     }
 
     /// Ends a node's session. Its copies stop counting at once, and are rebuilt after a grace.

@@ -151,6 +151,19 @@ impl Inventory {
         }
     }
 
+    /// The same for a machine that has just connected. It costs O(1) unless that machine is late, or
+    /// is the first that some loss would spare, so that greeting all machines is not quadratic.
+    pub(super) fn review_spread_for(&mut self, name: &MachineName) {
+        let domain = self.domain(name);
+        let is_like_others = match &self.spread.unavoidable {
+            Some(losses) => losses.iter().all(|it| it.takes(domain)),
+            None => *domain == FailureDomain::default(),
+        };
+        if !is_like_others || !self.is_prompt(name) && !self.drained.contains(name) {
+            self.review_spread();
+        }
+    }
+
     /// The exposed packs whose grace is over. Those with too few copies are repaired anyway.
     pub(super) fn packs_to_spread(&mut self) -> Vec<PackId> {
         if self.spread.unavoidable.is_none() {

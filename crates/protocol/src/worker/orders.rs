@@ -204,20 +204,28 @@ impl Order {
 }
 
 /// What workers need to compute each other's cells again, in place of most exchanges
-/// (`journal/ghost-zones.md`). It holds for one epoch. The default means no ghost zones.
+/// (`journal/ghost-zones.md`). With no depths it ends them, unless it has no `tiles` either.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GhostZones {
     /// How many launches in a row may share one exchange, if the job has fixed that.
     pub fixed: Option<u32>,
     /// Otherwise, that number for each kernel for which it is above one.
     pub by_kernel: BTreeMap<KernelId, u32>,
-    /// The owner of each tile that is in the job, by [`PartitionId`].
+    /// The owner of each of `tiles` that is in the job. Other tiles keep the owners of earlier orders.
     pub owners: Vec<Option<RankId>>,
-    /// Where each rank can be reached.
+    /// Where each of those ranks can be reached.
     pub addresses: Vec<(RankId, SocketAddr)>,
+    /// Runs of [`PartitionId`]s. With `None`, the order only drops what copies hold.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub tiles: Option<Vec<Range<u32>>>,
 }
 
 impl GhostZones {
+    /// Whether it gives any depth.
+    pub fn is_on(&self) -> bool {
+        self.fixed.is_some() || !self.by_kernel.is_empty()
+    }
+
     /// How many launches in a row may share one exchange, if copies must run `kernel` for that.
     pub fn launches(&self, kernel: KernelId) -> u32 {
         self.fixed.or(self.by_kernel.get(&kernel).copied()).unwrap_or(1)

@@ -114,11 +114,10 @@ impl Leader {
         if self.registry.machine_on(conn).is_some() {
             return self.hang_up(state, conn);
         }
-        let shares = |it: &Node| it.conn.is_some() && it.marks.overlap(&hello.marks);
-        let mut others = self.folders.note(&machine, &hello.marks).into_iter();
-        if let Some(other) =
-            others.find(|&it| *it != machine && self.registry.node(it).is_some_and(shares))
-        {
+        let overlaps = |it: &Node| it.conn.is_some() && it.marks.overlap(&hello.marks);
+        let shares =
+            |it: &&MachineName| **it != machine && self.registry.node(it).is_some_and(overlaps);
+        if let Some(other) = self.folders.note(&machine, &hello.marks).into_iter().find(shares) {
             let why = format!(
                 "the node of `{other}` has the same folder, {}, so their copies would be one; give \
                  each node a --data folder of its own, and not a copy of one that is in use",

@@ -19,6 +19,9 @@ use super::stretch::Stretch;
 /// The plans of a rank's tiles and copies, by slot.
 pub type Plan = BTreeMap<PartitionId, Arc<TilePlan>>;
 
+/// The owners of the tiles on which a rank's plans depend. Others may be missing or out of date.
+pub type Owners = BTreeMap<PartitionId, Option<RankId>>;
+
 /// One of the exchanges of a stretch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Leg {
@@ -74,8 +77,7 @@ impl Links {
 #[derive(Clone, Copy)]
 pub struct Planner<'a> {
     pub schema: &'a Schema,
-    /// By [`PartitionId`].
-    pub owners: &'a [Option<RankId>],
+    pub owners: &'a Owners,
     pub steps: &'a [Step],
     pub stretch: &'a Stretch,
 }
@@ -105,12 +107,11 @@ impl Planner<'_> {
     }
 
     fn owner(self, tile: PartitionId) -> Option<RankId> {
-        self.owners.get(tile.index()).copied().flatten()
+        self.owners.get(&tile).copied().flatten()
     }
 
     fn tiles_of(self, rank: RankId) -> impl Iterator<Item = PartitionId> {
-        let all = (0..self.owners.len() as u32).map(PartitionId);
-        all.filter(move |&tile| self.owner(tile) == Some(rank))
+        self.owners.iter().filter(move |it| *it.1 == Some(rank)).map(|it| *it.0)
     }
 
     fn grid(&self, channel: Channel) -> &Grid {
@@ -263,7 +264,7 @@ mod tests {
             };
             let ranks = || (0..16).map(RankId);
             let owner = |tile| ranks().min_by_key(|rank| distance(tile, rank));
-            let owners = &Vec::from_iter((0..420).map(owner));
+            let owners = &Owners::from_iter((0..420).map(|it| (PartitionId(it), owner(it.into()))));
             let (mut sent, mut awaited) = (BTreeMap::new(), BTreeMap::new());
             for here in ranks() {
                 for (slot, plan) in (Planner { schema, owners, steps, stretch }).plan(here) {
@@ -280,6 +281,63 @@ mod tests {
                 }
             }
             assert!(sent == awaited, "seed {seed}: {} sent, {} awaited", sent.len(), awaited.len());
+        }
+    }
+
+    /// The controllers rely on this when they choose which owners to tell a rank.
+    #[test]
+    fn a_plan_depends_only_on_tiles_within_one_link_more_than_its_launches() {
+        let grid =
+            Grid { periodic: vec![true; 2], width: 2, corners: true, ..Grid::new(&[20, 20]) };
+        let tiled = Tiled::new(Dtype::F64, (TopologyId(0), &grid), &[40, 60]);
+        let fields = ["u", "v"].map(|name| Field::new(name, Layout::Tiled(tiled.clone()))).into();
+        let topologies = vec![Topology::Grid(grid.clone())];
+        let schema = &Schema { fields, topologies, ..Schema::default() };
+        let halos = [0, 1].map(|it| Channel { field: FieldId(it), topology: TopologyId(0) });
+        let launch = |it: u32| {
+            Op::Launch(Launch {
+                halos: halos.into(),
+                writes: vec![FieldId(it % 2)],
+                ..Launch::default()
+            })
+        };
+        let steps =
+            &Template::compile(&Body { ops: (0..9).map(launch).collect(), registers: 0 }).steps;
+        let stretches = find(steps, &GhostZones { fixed: Some(3), ..Default::default() }, schema);
+        assert!(stretches.len() > 1);
+        for (stretch, seed) in stretches.iter().flat_map(|it| (0..8).map(move |seed| (it, seed))) {
+            let random = |of: u32, seed| xxh3_64_with_seed(&of.to_le_bytes(), seed) as u32;
+            let patch = |tile: u32| tile / 60 * 7 + tile % 20 / 3;
+            let owner =
+                |tile, seed| Some(random(patch(tile), seed) % 24).filter(|&it| it > 0).map(RankId);
+            let all = Owners::from_iter((0..400).map(|it| (PartitionId(it), owner(it, seed))));
+            let here = RankId(1);
+            let mut near =
+                BTreeSet::from_iter(all.keys().copied().filter(|it| all[it] == Some(here)));
+            for _ in 0..4 {
+                for tile in near.clone() {
+                    grid.visit_neighbours(tile, |_, other| _ = near.insert(other));
+                }
+            }
+            let stale = |tile: PartitionId| owner(tile.0, seed + 100).filter(|&it| it != here);
+            let known = all
+                .iter()
+                .map(|(&it, &own)| (it, if near.contains(&it) { own } else { stale(it) }));
+            let summary = |owners| {
+                let plan = Planner { schema, owners, steps, stretch }.plan(here);
+                let legs = |legs: &BTreeMap<Leg, Links>| {
+                    let each = legs.iter().map(|(leg, it)| {
+                        (*leg, it.ranks.clone(), it.slots.clone(), it.cells.clone())
+                    });
+                    Vec::from_iter(each)
+                };
+                let tiles = plan.iter().map(|(&slot, it)| {
+                    (slot, legs(&it.sends), legs(&it.receives), it.launches.clone())
+                });
+                Vec::from_iter(tiles)
+            };
+            let known = known.collect();
+            assert!(summary(&all) == summary(&known), "seed {seed}");
         }
     }
 }

@@ -10,7 +10,7 @@ use stencil_protocol::worker::GhostZones;
 use stencil_protocol::{Epoch, RankId, Tick};
 use stencil_template::Template;
 
-use super::plan::{Leg, Plan, Planner};
+use super::plan::{Leg, Owners, Plan, Planner};
 use super::slots::copy_slot;
 use super::stretch::{self, Stretch};
 
@@ -30,8 +30,10 @@ pub struct Opening {
 
 #[derive(Default)]
 pub struct Zones {
+    /// The latest, for its depths.
     order: GhostZones,
-    /// The epoch whose owners `order` lists.
+    owners: Owners,
+    /// That of the latest block.
     epoch: Epoch,
     /// The stretches of templates, by their first steps. The block being unrolled has the first.
     templates: Vec<(Arc<Template>, BTreeMap<usize, Planned>)>,
@@ -55,32 +57,43 @@ struct Planned {
 impl Zones {
     /// Takes an order, after which copies hold nothing. If the plans change, returns the step that
     /// frees the copies.
-    pub fn reset(&mut self, order: GhostZones, epoch: Epoch) -> Option<Opening> {
-        self.epoch = epoch;
-        self.halos.clear();
-        if order == self.order {
-            let all = self.templates.iter_mut().flat_map(|(_, planned)| planned.values_mut());
-            all.for_each(|planned| planned.sent.clear());
-            return None;
-        }
-        let Self { copies, .. } = std::mem::replace(self, Self { order, epoch, ..Self::default() });
+    pub fn reset(&mut self, mut order: GhostZones) -> Option<Opening> {
+        self.expire();
+        let tiles = order.tiles.take()?.into_iter().flatten().map(PartitionId);
+        let Self { copies, mut owners, .. } = std::mem::take(self);
+        owners.extend(tiles.zip(std::mem::take(&mut order.owners)));
+        owners.retain(|_, _| order.is_on());
+        (self.order, self.owners) = (order, owners);
         let plan = Arc::new(copies.into_iter().map(|slot| (slot, Arc::default())).collect());
         Some(Opening { plan, kept: Vec::new(), drops_copies: true })
     }
 
-    /// Whether a block of this epoch may run.
-    pub fn suit(&self, epoch: Epoch) -> bool {
-        self.order.owners.is_empty() || self.epoch == epoch
+    /// Call this before each block. After a patch, a rank whose plans stand must begin as afresh as
+    /// those near the patch do.
+    pub fn enter(&mut self, epoch: Epoch) {
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            self.expire();
+            self.all_planned().for_each(|planned| planned.runs = 0);
+        }
+    }
+
+    fn expire(&mut self) {
+        self.halos.clear();
+        self.all_planned().for_each(|planned| planned.sent.clear());
+    }
+
+    fn all_planned(&mut self) -> impl Iterator<Item = &mut Planned> {
+        self.templates.iter_mut().flat_map(|(_, planned)| planned.values_mut())
     }
 
     /// Begins a block. It has no stretches unless its template is given.
     pub fn begin_block(&mut self, template: Option<&Arc<Template>>, schema: &Schema, here: RankId) {
-        let template = template.filter(|_| !self.order.owners.is_empty());
+        let template = template.filter(|_| self.order.is_on());
         self.is_block_planned = template.is_some();
         let Some(template) = template else { return };
         let known = self.templates.iter().position(|(other, _)| Arc::ptr_eq(other, template));
         let index = known.unwrap_or_else(|| {
-            let (steps, owners) = (&template.steps, &self.order.owners);
+            let (steps, owners) = (&template.steps, &self.owners);
             let planned = stretch::find(steps, &self.order, schema).into_iter().map(|stretch| {
                 let plan = Planner { schema, owners, steps, stretch: &stretch }.plan(here).into();
                 (stretch.steps.start, Planned { stretch, plan, sent: BTreeMap::new(), runs: 0 })
@@ -94,7 +107,7 @@ impl Zones {
 
     /// Notes that a launch writes `field`.
     pub fn on_write(&mut self, field: FieldId, tick: Tick) {
-        if !self.order.owners.is_empty() {
+        if self.order.is_on() {
             self.written.insert(field, tick);
         }
     }

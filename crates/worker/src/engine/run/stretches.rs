@@ -15,7 +15,7 @@ use crate::engine::tape::{Exchange, Work};
 impl Run {
     pub(super) fn unroll_ghost_zones(&mut self, order: GhostZones) {
         self.add_addresses(order.addresses.iter().copied());
-        if let Some(opening) = self.unroller.zones.reset(order, self.unroller.stamp.epoch) {
+        if let Some(opening) = self.unroller.zones.reset(order) {
             self.push_opening(opening);
             self.unroller.stretch = None;
         }

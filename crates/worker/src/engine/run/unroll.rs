@@ -202,10 +202,8 @@ impl Run {
             }
             // A worker that has left may be granted blocks until it is told to go.
             Order::Instantiate(_) if self.unroller.has_left() => {}
-            Order::Instantiate(_) if !self.unroller.zones.suit(epoch) => {
-                self.outbox.inconsistent(format!("order {position} has stale ghost zones"))
-            }
             Order::Instantiate(instance) => {
+                self.unroller.zones.enter(epoch);
                 if self.begin_block(instance).is_none() {
                     self.outbox.inconsistent(format!(
                         "order {position} names an unknown template or value"

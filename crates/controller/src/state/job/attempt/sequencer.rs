@@ -69,6 +69,7 @@ impl Job {
     }
 
     pub(super) fn close_batch(&mut self, mut batch: Batch) {
+        self.follow_with_ghost_zones(&mut batch);
         batch.mark = self.run.sequenced;
         self.run.next = batch.until;
         self.run.batches.push_back(Arc::new(batch));
