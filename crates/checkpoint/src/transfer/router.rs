@@ -179,6 +179,12 @@ impl Router {
         self.pieces.iter().map(|it| it.bytes * lacking(it) as u64).sum()
     }
 
+    /// A store passes a piece on only if its machine has less than this left to send. So it first gets its
+    /// own pieces off, which lets the save outlive it (`journal/rescuing-a-save.md`).
+    pub fn helper_backlog_max(&self) -> u64 {
+        self.backlog().min(self.mean_bytes * self.pieces.len() as u64)
+    }
+
     /// Whether this piece has all its copies, or all that the stores which work can take.
     pub fn is_done(&self, piece: usize) -> bool {
         let holders = self.pieces[piece].holders;
@@ -253,6 +259,11 @@ impl Router {
                     .iter()
                     .all(|it| it.0.from != Some(from) || now_ms < self.late_at_ms(it))
         };
+        // Third copies only keep a link from idling, until every piece has left.
+        let is_reserved = lane == Lane::Direct
+            && self.pieces.len() > width
+            && 2 * self.in_lane(lane).count() >= width
+            && !(0..self.pieces.len()).all(|it| self.has_left(it));
         let choices = (0..self.pieces.len()).filter_map(|piece| {
             let Piece { holders, is_direct_only, .. } = self.pieces[piece];
             let (expected, targets) = self.targets(piece, is_own_lane, now_ms);
@@ -260,6 +271,7 @@ impl Router {
                 stores().filter(|&it| among & bit(it) != 0 && !is_direct_only).find(can_pass_on)
             };
             let from = match lane {
+                _ if is_reserved && expected & !self.own != 0 => return None,
                 Lane::PassedOn => Some(source(holders)?),
                 // A worker that is behind keeps its link for the pieces that nobody else has.
                 Lane::Direct if self.is_helped && source(expected).is_some() => return None,

@@ -113,7 +113,7 @@ impl World {
         let Some(save) = sending.save() else { return };
         let (save, Transfer { piece, from, to, claim }) = (save.borrow(), sending.transfer);
         let source = from.map(|it| Host::of(save.write.stores[it]));
-        if source.is_some_and(|it| self.backlog(it) >= save.router.backlog()) {
+        if source.is_some_and(|it| self.backlog(it) >= save.router.helper_backlog_max()) {
             return self
                 .later(save.pid, MS, move |it| it.end_transfer(&sending, Delivery::SourceBusy));
         }

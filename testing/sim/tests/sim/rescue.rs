@@ -113,6 +113,31 @@ fn a_killed_workers_pieces_are_rescued_from_its_own_disk() {
     assert!(it.outcome().0);
 }
 
+/// Its work took 20 s, and the save itself would be given up only after some 40 s.
+#[test]
+fn a_rollback_waits_for_a_save_no_longer_than_its_work_took() {
+    let mut it = saving(5, Saves::Beside).at(LATE).scrap(0);
+    it.world.run_for(SILENCE / 2);
+    let machines = it.world.machine_hosts();
+    for &host in &machines {
+        let others = Vec::from_iter(machines.iter().copied().filter(|&other| other != host));
+        it.world.cut(&[host], &others, false, 60 * SECOND);
+    }
+    let (is_rescued, time) = it.outcome();
+    assert!(!is_rescued && (15 * SECOND..23 * SECOND).contains(&time), "{is_rescued} after {time}");
+}
+
+#[test]
+fn probe() {
+    for percent in [50, 55, 60, 65, 70, 75, 80] {
+        let n = (0..4).filter(|&seed| {
+            let mut it = saving(seed, Saves::Held).at(percent).scrap(seed);
+            wait_for_event(&mut it.world, is_resumed).iteration > it.saved
+        });
+        println!("PROBE {percent} {}", n.count());
+    }
+}
+
 #[test]
 fn the_loss_of_a_machine_that_has_only_copies_undoes_nothing() {
     let mut it = saving(6, Saves::Held).at(50);
