@@ -52,11 +52,11 @@ pub struct Manifest {
     /// it can be let go by itself. This gives their id, from each page on.
     page_ids: BTreeMap<u64, CheckpointId>,
     skipped_pages: Range<u64>,
-    /// An earlier checkpoint that would survive these losses, while the saved one would not. Its packs
-    /// stay on the machines that they would spare, and are not repaired.
+    /// The oldest refuge, in snapshots of formats 4 and 5 only.
     #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
     refuge: Option<(Box<Manifest>, BTreeSet<CorrelatedLoss>)>,
-    /// Newer refuges, from other losses.
+    /// Earlier checkpoints that would survive these losses, while the saved one would not. Their packs
+    /// stay on the machines that the losses would spare, and are not repaired.
     #[serde(default, deserialize_with = "stencil_formats::since::<5, _, _>")]
     later_refuges: Vec<(Box<Manifest>, BTreeSet<CorrelatedLoss>)>,
     /// In a refuge, the number of pages that its record has.
@@ -334,22 +334,18 @@ impl Manifest {
         earlier.fall_back();
         earlier.roll_back();
         earlier.pages_end = Some(pages);
-        match self.refuge {
-            _ if earlier.sources.is_empty() => return false,
-            None => self.refuge = Some((earlier.into(), losses)),
-            Some(_) => self.later_refuges.push((earlier.into(), losses)),
-        }
-        true
+        let has_packs = !earlier.sources.is_empty();
+        self.later_refuges.extend(has_packs.then(|| (earlier.into(), losses)));
+        has_packs
     }
 
     /// Lets go of the refuges that guard against none of these losses. Says of each whether it stays.
     pub fn limit_refuges_to(&mut self, risks: &BTreeSet<CorrelatedLoss>) -> Vec<bool> {
-        let mut all = Vec::from_iter(self.refuge.take());
-        all.append(&mut self.later_refuges);
+        let all = &mut self.later_refuges;
+        all.splice(..0, self.refuge.take());
         all.iter_mut().for_each(|(_, losses)| losses.retain(|it| risks.contains(it)));
         let stays = all.iter().map(|(_, losses)| !losses.is_empty()).collect();
-        let mut kept = all.into_iter().filter(|(_, losses)| !losses.is_empty());
-        (self.refuge, self.later_refuges) = (kept.next(), kept.collect());
+        all.retain(|(_, losses)| !losses.is_empty());
         stays
     }
 

@@ -1,4 +1,18 @@
-//! A job's saved checkpoint, and the one that is being written.
+//! A job's checkpoints. Each is at one of four stages, and only these methods change that.
+//!
+//! | From | To | When | Method |
+//! |---|---|---|---|
+//! | | Pending | It is ordered | `begin` |
+//! | Pending | Saved | It is acknowledged with the whole evidence | `acknowledge` |
+//! | Pending | Provisional | It is acknowledged with less | `make_provisional`, then `acknowledge` |
+//! | Pending | | It fails, its order is recalled, or the job rolls back | `give_up`, `withdraw_after`, `roll_back` |
+//! | Provisional | | A newer one is acknowledged, or it is out of reach | `acknowledge`, `fall_back` |
+//! | Saved | Refuge | A newer one is saved, and would not survive a loss that this one would | `keep_refuge` |
+//! | Saved | | A newer one is saved otherwise | `acknowledge` |
+//! | Refuge | | The saved one would survive those losses too | `set_risks` |
+//!
+//! A job has at most one at each of the first three. A rollback goes to the provisional one if there is
+//! one, and the saved one is then called the *fallback*. The fields are laid out as logs have stored them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -21,7 +35,8 @@ const RECORD_LOST: &str = "no checkpoint counts as saved, since neither a connec
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Checkpoints {
     pub manifest: Manifest,
-    /// The checkpoint to which the job rolls back. The history begins there, or else at the start.
+    /// The newest that is acknowledged, even provisionally. Rollbacks and the history begin there, or
+    /// else at the start.
     pub saved: Option<CheckpointPosition>,
     /// The size of one copy of it.
     pub saved_bytes: u64,
@@ -37,10 +52,10 @@ pub(crate) struct Checkpoints {
     /// The losses that would take the checkpoint that was last called saved, if they are known.
     #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
     risks: Option<BTreeSet<CorrelatedLoss>>,
-    /// Set while the manifest has a refuge.
+    /// The oldest refuge, in snapshots of formats 4 and 5 only.
     #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
     refuge: Option<Arc<Refuge>>,
-    /// One for each of the manifest's other refuges.
+    /// One for each of the manifest's refuges.
     #[serde(default, deserialize_with = "stencil_formats::since::<5, _, _>")]
     later_refuges: Vec<Arc<Refuge>>,
     /// The pages of its record that were not in the stores when a checkpoint was last called saved.
@@ -125,15 +140,13 @@ impl Checkpoints {
         if !saved.is_provisional {
             self.fallback = Reserve::None;
             self.manifest.drop_fallback();
+            (self.not_saved, self.policy) = (None, policy.into());
         }
         if self.fallback.get().is_none() {
             self.manifest.skip_pages(history.skipped_pages());
         }
         if !self.needs_lost_pages(history, saved.mark) {
             self.lost_pages = None;
-        }
-        if !saved.is_provisional {
-            (self.not_saved, self.policy) = (None, policy.into());
         }
         (self.saved, self.saved_bytes) = (Some(saved), bytes);
         true
@@ -150,8 +163,7 @@ impl Checkpoints {
     ) -> Option<BTreeSet<CorrelatedLoss>> {
         let all = self.refuge.take().into_iter().chain(std::mem::take(&mut self.later_refuges));
         let stays = self.manifest.limit_refuges_to(&risks);
-        let mut kept = all.zip(stays).filter_map(|(it, stays)| stays.then_some(it));
-        (self.refuge, self.later_refuges) = (kept.next(), kept.collect());
+        self.later_refuges = all.zip(stays).filter_map(|(it, stays)| stays.then_some(it)).collect();
         self.risks.replace(risks)
     }
 
@@ -162,11 +174,7 @@ impl Checkpoints {
     pub fn keep_refuge(&mut self, refuge: Refuge, losses: BTreeSet<CorrelatedLoss>) {
         let record = refuge.contents.description.record.as_ref();
         let pages = record.map_or(0, |it| it.bytes.div_ceil(it.page_bytes.into()));
-        match self.refuge {
-            _ if !self.manifest.keep_as_refuge(losses, pages) => {}
-            None => self.refuge = Some(refuge.into()),
-            Some(_) => self.later_refuges.push(refuge.into()),
-        }
+        self.later_refuges.extend(self.manifest.keep_as_refuge(losses, pages).then(|| refuge.into()));
     }
 
     /// Oldest first.
