@@ -11,6 +11,9 @@ use crate::leader::Clock;
 use crate::leader::job::Ranks;
 use crate::state::Job;
 
+/// A job must get further within 60 s of a fault (`docs/promises.md`), and a restore follows the wait.
+const WAIT_MS_MAX: u64 = 40_000;
+
 /// A pending checkpoint that needs nothing more of the lost ranks, unless it is their packs.
 pub struct Rescue {
     /// The partitions of those ranks.
@@ -47,7 +50,7 @@ impl Rescue {
             let rest_ms = shortfall * now.wall_ms.saturating_sub(pending.began_ms) as f64;
             let since_ms = checkpoints.saved.as_ref().map_or(0, |it| it.began_ms);
             let work_ms = pending.began_ms.saturating_sub(since_ms.max(job.run.placed_ms));
-            self.waited_ms.max(rest_ms as u64) < work_ms
+            self.waited_ms.max(rest_ms as u64) < work_ms.min(WAIT_MS_MAX)
         })
     }
 }
