@@ -126,7 +126,14 @@ impl World {
             world.use_store(node, |store| store.get(pack, asked.as_deref()).ok())
         };
         self.call_store(pid, holder, timeout, get, move |world, bytes| match bytes {
-            Some(bytes) => done(world, Some(bytes)),
+            Some(bytes) => {
+                let parts = pack::decode(pack, &bytes).expect("a store gives only sound copies");
+                let size = parts.iter().map(|(.., data)| data.len() as u64).sum();
+                match world.reading_time(Host::of(holder), world.host_of(pid), size) {
+                    0 => done(world, Some(bytes)),
+                    time => world.later(pid, time, move |world| done(world, Some(bytes))),
+                }
+            }
             None => {
                 world.count("a holder fails a read");
                 world.download(pid, pack, wanted, attempts, done);

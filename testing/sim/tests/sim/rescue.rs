@@ -1,6 +1,6 @@
 //! Failures during a save, which the job finishes if it can before it rolls back.
 
-use stencil_sim::{Entry, Micros, Rates};
+use stencil_sim::{Dice, Entry, Micros, Rates};
 
 use crate::*;
 
@@ -34,22 +34,35 @@ fn wait_for_order(world: &mut World) {
     wait(world, |it| matches!(it, Moment::Committed(Entry::Checkpoint)).then_some(()));
 }
 
-fn saving(seed: u64, saves: Saves) -> Saving {
+fn large_cluster(seed: u64, step: Micros, rates: Rates) -> World {
     let setup = Setup {
         reported_state_bytes: Some(2 << 30),
-        task_time: 10 * MS,
+        task_time: step / 20,
         cores_max: 1,
         ..setup(seed, MACHINES)
     };
     let mut world = World::new(setup);
     world.run_for(2 * SECOND);
-    world.machine_hosts().into_iter().for_each(|host| world.set_rates(host, RATES));
+    world.machine_hosts().into_iter().for_each(|host| world.set_rates(host, rates));
+    world
+}
+
+fn large_job() -> JobSpec {
+    JobSpec { workers: Some(WORKERS), ..spec(NAME) }
+}
+
+fn host_of_rank(world: &mut World, nth: u64) -> Host {
+    let machine = world.status().jobs.remove(0).workers.remove(nth as usize).0.machine;
+    world.machine_hosts().into_iter().find(|it| it.machine_name() == machine).unwrap()
+}
+
+fn saving(seed: u64, saves: Saves) -> Saving {
+    let mut world = large_cluster(seed, 200 * MS, RATES);
     let (checkpoint_every_ms, work_lost_max_ms) = match saves {
         Saves::Beside => (Some(20_000), None),
         Saves::Held => (None, Some(15_000)),
     };
-    let spec =
-        JobSpec { checkpoint_every_ms, work_lost_max_ms, workers: Some(WORKERS), ..spec(NAME) };
+    let spec = JobSpec { checkpoint_every_ms, work_lost_max_ms, ..large_job() };
     world.add_job(spec, ring(20 * WORKERS, 300), false);
     wait_for_order(&mut world);
     let began = world.now;
@@ -68,8 +81,7 @@ impl Saving {
 
     /// One of the job's machines.
     fn host(&mut self, nth: u64) -> Host {
-        let machine = self.world.status().jobs.remove(0).workers.remove(nth as usize).0.machine;
-        self.world.machine_hosts().into_iter().find(|it| it.machine_name() == machine).unwrap()
+        host_of_rank(&mut self.world, nth)
     }
 
     fn scrap(mut self, nth: u64) -> Self {
@@ -132,7 +144,7 @@ fn probe() {
     for percent in [50, 55, 60, 65, 70, 75, 80] {
         let n = (0..4).filter(|&seed| {
             let mut it = saving(seed, Saves::Held).at(percent).scrap(seed);
-            wait_for_event(&mut it.world, is_resumed).iteration > it.saved
+            let t = it.world.now; let r = wait_for_event(&mut it.world, is_resumed).iteration > it.saved; print!("{} of {}; ", (it.world.now - t) / MS, it.save_time / MS); r
         });
         println!("PROBE {percent} {}", n.count());
     }
@@ -189,4 +201,32 @@ fn all_power_may_be_cut_at_any_stage_of_a_rescue() {
             world.power_cycle(host, SECOND);
         }
     });
+}
+
+/// The share of its calm pace that a job keeps through fourteen failures, one every 20 to 30 s, from the
+/// third on. A state takes as long on these links as 2.4 GB at 550 MB/s.
+fn pace_with_failures(seed: u64) -> f64 {
+    const STEP: Micros = 500 * MS;
+    let rates = Rates { link: 28 * SECOND, disk: 5 * SECOND };
+    let mut world = large_cluster(seed, STEP, rates);
+    let spec = JobSpec { checkpoint_every_ms: None, work_lost_max_ms: Some(60_000), ..large_job() };
+    world.add_job(spec, ring(20 * WORKERS, 600), false);
+    wait_for_event(&mut world, is_saved);
+    let (mut dice, mut marks) = (Dice::new(seed), Vec::new());
+    for _ in 0..=14 {
+        marks.push((world.now, world.status().jobs[0].iteration.0));
+        let (lost, new) = (host_of_rank(&mut world, dice.within(0..=6)), world.add_machine());
+        world.scrap(lost);
+        world.set_rates(new, rates);
+        world.run_for(dice.within(20 * SECOND..=30 * SECOND));
+    }
+    conclude(world);
+    ((marks[14].1 - marks[2].1) * STEP) as f64 / (marks[14].0 - marks[2].0) as f64
+}
+
+#[test]
+fn a_large_job_gains_ground_with_a_failure_every_25_s() {
+    let paces = [0, 1, 2, 3].map(pace_with_failures);
+    println!("PACES {paces:.3?}");
+    assert!(paces.iter().all(|&it| it > 0.0));
 }
