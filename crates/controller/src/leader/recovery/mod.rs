@@ -52,6 +52,8 @@ pub(super) struct Recovery {
     since_ms: Option<u64>,
     /// Set if the rollback that the latest poll called for might wait for the pending checkpoint.
     rescue: Option<Rescue>,
+    /// When it last had no unsaved work committed, by the wall clock, as during a restore.
+    idle_ms: u64,
     /// When to look again, after a look at the checkpoint's packs.
     next_try_ms: u64,
     /// The latest proposal to say which machines the job waits for, or to do without them.
@@ -268,6 +270,9 @@ impl Recovery {
         now: Clock,
         out: &Output,
     ) -> Need {
+        if job.run.committed_mark.statement == job.history.base.statement {
+            self.idle_ms = now.wall_ms;
+        }
         if now.ms < self.next_try_ms || ranks.is_changing(out) {
             return Need::Time;
         }
@@ -316,7 +321,7 @@ impl Recovery {
         out: &mut Output,
     ) -> bool {
         self.next_try_ms = now.ms + RETRY_MS;
-        if self.rescue.as_ref().is_some_and(|it| it.is_worthwhile(job, inventory, now)) {
+        if self.rescue.as_ref().is_some_and(|it| it.is_worthwhile(job, self.idle_ms, inventory, now)) {
             return false;
         }
         let manifest = &job.checkpoints.manifest;

@@ -13,6 +13,8 @@ use crate::state::Job;
 
 /// A job must get further within 60 s of a fault (`docs/promises.md`), and a restore follows the wait.
 const WAIT_MS_MAX: u64 = 40_000;
+/// The copies that are left take this many times as long as the first, half of which stayed at home.
+const SLOWDOWN: f64 = 2.0;
 
 /// A pending checkpoint that needs nothing more of the lost ranks, unless it is their packs.
 pub struct Rescue {
@@ -37,9 +39,9 @@ impl Rescue {
         .then(|| Self { orphans: orphans.collect(), waited_ms })
     }
 
-    /// Whether the checkpoint can be finished in less time than its work would take to repeat. The
-    /// rest of its copies are expected at the rate of those so far.
-    pub fn is_worthwhile(&self, job: &Job, inventory: &Inventory, now: Clock) -> bool {
+    /// Whether the checkpoint can be finished in less time than its work would take to repeat. That
+    /// work began no earlier than `idle_ms`, by the wall clock.
+    pub fn is_worthwhile(&self, job: &Job, idle_ms: u64, inventory: &Inventory, now: Clock) -> bool {
         let checkpoints = &job.checkpoints;
         // A new leader has yet to learn where the copies are.
         let shortfall = match now.has_heard_all() {
@@ -47,9 +49,9 @@ impl Rescue {
             false => Some(0.0),
         };
         checkpoints.pending.as_ref().zip(shortfall).is_some_and(|(pending, shortfall)| {
-            let rest_ms = shortfall * now.wall_ms.saturating_sub(pending.began_ms) as f64;
+            let rest_ms = SLOWDOWN * shortfall * now.wall_ms.saturating_sub(pending.began_ms) as f64;
             let since_ms = checkpoints.saved.as_ref().map_or(0, |it| it.began_ms);
-            let work_ms = pending.began_ms.saturating_sub(since_ms.max(job.run.placed_ms));
+            let work_ms = pending.began_ms.saturating_sub(since_ms.max(job.run.placed_ms).max(idle_ms));
             self.waited_ms.max(rest_ms as u64) < work_ms.min(WAIT_MS_MAX)
         })
     }
