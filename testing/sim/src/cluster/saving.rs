@@ -152,7 +152,8 @@ impl World {
     /// How long a restore or a repair takes to read so many bytes, behind what the two links have to carry.
     pub(super) fn reading_time(&mut self, source: Host, target: Host, bytes: u64) -> Micros {
         let (now, mut until) = (self.now, self.now);
-        for (device, host) in [source, target].into_iter().enumerate().filter(|_| source != target) {
+        for (device, host) in [source, target].into_iter().enumerate().filter(|_| source != target)
+        {
             let Devices { rates, busy_until, .. } = &mut self.machine(host).devices;
             busy_until[device] = busy_until[device].max(now) + rates.link * bytes / 1024;
             until = until.max(busy_until[device]);

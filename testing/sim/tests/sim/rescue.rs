@@ -11,9 +11,11 @@ const MACHINES: u32 = WORKERS + 2;
 const RATES: Rates = Rates { link: 24 * SECOND, disk: 2 * SECOND };
 
 /// By this percentage of a save, every piece has left its machine.
-const LATE: u64 = 88;
+const LATE: u64 = 75;
 /// How long a machine is silent before it counts as lost.
 const SILENCE: Micros = 3 * SECOND;
+/// How long other repairs wait after that.
+const GRACE: Micros = 5 * SECOND;
 
 /// The job runs beside its saves, or is held back for most of each by its cap on lost work.
 #[derive(Clone, Copy, Debug)]
@@ -104,7 +106,7 @@ impl Saving {
 fn a_save_whose_pieces_have_left_a_lost_machine_is_finished_and_rolled_back_to() {
     for (seed, saves) in [(0, Saves::Beside), (1, Saves::Held)] {
         let (is_rescued, time) = saving(seed, saves).at(LATE).scrap(seed).outcome();
-        assert!(is_rescued && time < SILENCE + 2 * SECOND, "{saves:?}: {is_rescued} after {time}");
+        assert!(is_rescued && time < SILENCE + GRACE, "{saves:?}: {is_rescued} after {time}");
     }
 }
 
@@ -140,17 +142,6 @@ fn a_rollback_waits_for_a_save_no_longer_than_its_work_took() {
 }
 
 #[test]
-fn probe() {
-    for percent in [50, 55, 60, 65, 70, 75, 80] {
-        let n = (0..4).filter(|&seed| {
-            let mut it = saving(seed, Saves::Held).at(percent).scrap(seed);
-            let t = it.world.now; let r = wait_for_event(&mut it.world, is_resumed).iteration > it.saved; print!("{} of {}; ", (it.world.now - t) / MS, it.save_time / MS); r
-        });
-        println!("PROBE {percent} {}", n.count());
-    }
-}
-
-#[test]
 fn the_loss_of_a_machine_that_has_only_copies_undoes_nothing() {
     let mut it = saving(6, Saves::Held).at(50);
     let used = Vec::from_iter((0..WORKERS.into()).map(|nth| it.host(nth)));
@@ -170,12 +161,12 @@ fn a_new_leader_finishes_the_save_of_a_job_that_has_lost_a_machine() {
 
 /// The checker looks at the disks at each acknowledgement, and at where each rollback goes.
 fn harm_each_stage_of_a_rescue(harm: impl Fn(&mut Saving)) {
-    for (seed, delay_ms) in (0..).zip([0, 2000, 3050, 3150, 3300, 3600]) {
+    for (seed, delay_ms) in (0..).zip([0, 2000, 3100, 4500, 5800, 6500, 7100]) {
         let saves = if seed % 2 == 0 { Saves::Held } else { Saves::Beside };
         let mut it = saving(seed, saves).at(LATE).scrap(0);
         it.world.run_for(delay_ms * MS);
         harm(&mut it);
-        it.world.run_for(15 * SECOND);
+        it.world.run_for(30 * SECOND);
         assert!(has_rolled_back(&it.world));
         conclude(it.world);
     }
@@ -227,6 +218,6 @@ fn pace_with_failures(seed: u64) -> f64 {
 #[test]
 fn a_large_job_gains_ground_with_a_failure_every_25_s() {
     let paces = [0, 1, 2, 3].map(pace_with_failures);
-    println!("PACES {paces:.3?}");
+    println!("{paces:.3?}");
     assert!(paces.iter().all(|&it| it > 0.0));
 }

@@ -321,7 +321,11 @@ impl Recovery {
         out: &mut Output,
     ) -> bool {
         self.next_try_ms = now.ms + RETRY_MS;
-        if self.rescue.as_ref().is_some_and(|it| it.is_worthwhile(job, self.idle_ms, inventory, now)) {
+        if self
+            .rescue
+            .as_ref()
+            .is_some_and(|it| it.is_worthwhile(job, self.idle_ms, inventory, now))
+        {
             return false;
         }
         let manifest = &job.checkpoints.manifest;

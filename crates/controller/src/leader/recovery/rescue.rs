@@ -41,7 +41,13 @@ impl Rescue {
 
     /// Whether the checkpoint can be finished in less time than its work would take to repeat. That
     /// work began no earlier than `idle_ms`, by the wall clock.
-    pub fn is_worthwhile(&self, job: &Job, idle_ms: u64, inventory: &Inventory, now: Clock) -> bool {
+    pub fn is_worthwhile(
+        &self,
+        job: &Job,
+        idle_ms: u64,
+        inventory: &Inventory,
+        now: Clock,
+    ) -> bool {
         let checkpoints = &job.checkpoints;
         // A new leader has yet to learn where the copies are.
         let shortfall = match now.has_heard_all() {
@@ -49,9 +55,11 @@ impl Rescue {
             false => Some(0.0),
         };
         checkpoints.pending.as_ref().zip(shortfall).is_some_and(|(pending, shortfall)| {
-            let rest_ms = SLOWDOWN * shortfall * now.wall_ms.saturating_sub(pending.began_ms) as f64;
+            let rest_ms =
+                SLOWDOWN * shortfall * now.wall_ms.saturating_sub(pending.began_ms) as f64;
             let since_ms = checkpoints.saved.as_ref().map_or(0, |it| it.began_ms);
-            let work_ms = pending.began_ms.saturating_sub(since_ms.max(job.run.placed_ms).max(idle_ms));
+            let work_ms =
+                pending.began_ms.saturating_sub(since_ms.max(job.run.placed_ms).max(idle_ms));
             self.waited_ms.max(rest_ms as u64) < work_ms.min(WAIT_MS_MAX)
         })
     }

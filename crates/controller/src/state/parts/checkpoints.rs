@@ -174,7 +174,8 @@ impl Checkpoints {
     pub fn keep_refuge(&mut self, refuge: Refuge, losses: BTreeSet<CorrelatedLoss>) {
         let record = refuge.contents.description.record.as_ref();
         let pages = record.map_or(0, |it| it.bytes.div_ceil(it.page_bytes.into()));
-        self.later_refuges.extend(self.manifest.keep_as_refuge(losses, pages).then(|| refuge.into()));
+        self.later_refuges
+            .extend(self.manifest.keep_as_refuge(losses, pages).then(|| refuge.into()));
     }
 
     /// Oldest first.
