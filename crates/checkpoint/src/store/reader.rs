@@ -108,11 +108,6 @@ impl<D: Disk> PackReader<'_, D> {
         Ok(Some(&self.chunk[..]).filter(|chunk| !chunk.is_empty()))
     }
 
-    /// The size of the whole pack, whichever of its partitions are read.
-    pub fn stored_bytes(&self) -> u64 {
-        self.listing.bytes
-    }
-
     /// Makes the rest come from the medium, and not from a cache.
     pub(super) fn evict(&self) {
         self.store.disk.evict(&self.file);

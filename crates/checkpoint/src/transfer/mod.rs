@@ -3,6 +3,7 @@
 //! A connection carries one [`Ask`], and the key of the bulk frames in which packs then travel.
 //! No frame spans two packs, and a pack ends where its header says.
 
+mod compression;
 mod pieces;
 mod read;
 mod router;
@@ -34,11 +35,11 @@ pub const QUEUEING_MS: u32 = 1;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Ask {
     /// The store gives its [`Admission`]. If it agrees, the packs follow, and it gives its
-    /// [`Verdict`] once they are synced.
-    Put(Offer),
+    /// [`Verdict`] once they are synced. The flag says whether they travel compressed.
+    Put(Offer, bool),
     /// The store offers these packs of its own to another, and gives the [`Delivery`]. It declines unless
     /// its machine has less left to send than the worker's `backlog`, and stops if the worker hangs up.
-    PassOn { offer: Offer, to: SocketAddr, backlog: u64, queueing_ms: u32 },
+    PassOn { offer: Offer, to: SocketAddr, backlog: u64, queueing_ms: u32, is_compressed: bool },
     /// A worker of the store's machine says how many bytes it has left to send, whenever that changes.
     Backlog,
     /// The store gives its [`Verdict`] in a bulk frame, and then a pack of these partitions, or

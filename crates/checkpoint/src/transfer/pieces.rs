@@ -43,6 +43,11 @@ impl Piece {
         pieces
     }
 
+    /// Whether it is worth compressing. That takes under a millisecond to find out.
+    pub(super) fn shrinks(&self) -> bool {
+        super::compression::shrinks(self.packs.iter().map(|it| &it.1))
+    }
+
     /// The names of its packs.
     pub fn ids(&self) -> Vec<PackId> {
         self.packs.iter().map(|(id, _)| *id).collect()

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::process::{Resource, getrlimit};
 use stencil_net::{Access, Listener, Service};
 use stencil_protocol::PackId;
 use stencil_protocol::node::{FromNode, StoreOrder};
@@ -19,6 +20,10 @@ use crate::{Folder, Store, StoreError};
 /// How many transfers and orders run at once. More wait to be accepted. Writes, which may take
 /// minutes, get only half of the places.
 const SESSIONS_MAX: usize = 2 * WRITES_MAX;
+/// A write has up to ten files open, and any other session six. With these shares of the process's limit,
+/// they take under two thirds of it, and leave the rest to the node and to callers that wait.
+const LIMIT_PER_WRITE: usize = 32;
+const LIMIT_PER_SESSION: usize = 12;
 /// An idle thread stays for the next save, since starting one changes the address space four times.
 const THREAD_IDLE_MAX: Duration = Duration::from_secs(3600);
 const ORDERS_MAX: usize = 4096;
@@ -98,9 +103,11 @@ async fn run(
     drop(started.send(Ok(server)));
     let mut sessions = Sessions { store, threads: JoinSet::new(), alive: watch::Sender::new(()) };
     sessions.spawn(async |store| session::scrub(store).await);
-    let writes = Arc::new(Writes::new(std::thread::available_parallelism().map_or(1, usize::from)));
+    let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let writes = Arc::new(Writes::new(cores, WRITES_MAX.min(files / LIMIT_PER_WRITE)));
     loop {
-        let has_room = sessions.threads.len() < SESSIONS_MAX;
+        let has_room = sessions.threads.len() < SESSIONS_MAX.min(files / LIMIT_PER_SESSION);
         tokio::select! {
             Some(_) = sessions.threads.join_next() => {}
             connection = listener.accept(), if has_room => {

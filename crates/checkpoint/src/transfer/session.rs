@@ -13,13 +13,14 @@ use stencil_protocol::{PackId, Timeouts};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use super::compression::Codec;
 use super::read::{Download, attempts};
 use super::upload::{SILENCE_MAX, Upload};
 use super::{Ask, Delivery, Offer, QUEUEING_MS, Verdict, within};
 use crate::{Folder, Store, StoreError};
 
 /// How many packs share a sync of the folder. Each keeps a file open until then.
-const BATCH_MAX: usize = 32;
+const BATCH_MAX: usize = 4;
 /// The scrubber reads so many chunks at each tick, which is at most 8 MiB a second.
 const SCRUB_TICK: Duration = Duration::from_millis(250);
 const SCRUB_CHUNKS: usize = 8;
@@ -32,7 +33,7 @@ const SEARCH_REST_MAX: Duration = Duration::from_secs(30);
 /// How often a store says that pieces are still arriving.
 const NEWS_PERIOD: Duration = Duration::from_millis(500);
 
-/// How many writes a store takes at once.
+/// How many writes a store takes at once, if it may open enough files.
 pub const WRITES_MAX: usize = if cfg!(test) { 4 } else { 256 };
 /// How many of them work at once, for each core. That keeps a disk busy. With dozens, the node's
 /// heartbeat and the holder of any lock would wait behind them all (`journal/stalling-stores.md`).
@@ -59,10 +60,10 @@ enum Load {
 }
 
 impl Writes {
-    pub fn new(cores: usize) -> Self {
+    pub fn new(cores: usize, places: usize) -> Self {
         let turns = Semaphore::new(TURNS_PER_CORE * cores);
         let (loads, told) = (Mutex::default(), Instant::now().into());
-        Self { places: Semaphore::new(WRITES_MAX), turns, loads, told }
+        Self { places: Semaphore::new(places), turns, loads, told }
     }
 
     fn is_news_due(&self) -> bool {
@@ -102,15 +103,17 @@ pub async fn serve(
         connection.recv().await
     });
     let outcome = match request.await {
-        Ok((Ask::Put(offer), key)) => take(store, writes, connection, &key, &offer).await,
-        Ok((Ask::PassOn { offer, to, backlog, queueing_ms }, _)) => {
+        Ok((Ask::Put(offer, is_compressed), key)) => {
+            take(store, writes, connection, &key, &offer, is_compressed).await
+        }
+        Ok((Ask::PassOn { offer, to, backlog, queueing_ms, is_compressed }, _)) => {
             let place = writes.places.try_acquire().ok().filter(|_| writes.totals().0 < backlog);
             let outcome = match place {
                 None => Ok(Delivery::SourceBusy),
                 Some(_place) => {
                     writes.note(connection, Load::PassedOn(offer.bytes));
                     tokio::select! {
-                        outcome = pass_on(store, access, offer, to, queueing_ms) => outcome,
+                        outcome = pass_on(store, access, offer, to, (queueing_ms, is_compressed)) => outcome,
                         _ = connection.recv::<()>() => Err(stencil_net::Error::Closed.into()),
                     }
                 }
@@ -141,6 +144,7 @@ async fn take(
     connection: &mut Connection,
     key: &BulkKey,
     offer: &Offer,
+    is_compressed: bool,
 ) -> Result<(), StoreError> {
     let (place, (backlog, arriving)) = (writes.places.try_acquire(), writes.totals());
     let admission =
@@ -150,7 +154,7 @@ async fn take(
     }
     writes.note(connection, Load::Arriving(offer.bytes));
     within(SILENCE_MAX, connection.send(&admission)).await?;
-    let outcome = receive(store, writes, connection, key, &offer.packs).await;
+    let outcome = receive(store, writes, connection, key, &offer.packs, is_compressed).await;
     within(SILENCE_MAX, connection.send(&verdict(&outcome))).await.and(outcome)
 }
 
@@ -160,10 +164,10 @@ async fn pass_on(
     access: &Access,
     offer: Offer,
     to: SocketAddr,
-    queueing_ms: u32,
+    manner: (u32, bool),
 ) -> Result<Delivery, StoreError> {
     let packs = offer.packs.clone();
-    let mut upload = match Upload::begin(access, to, offer, queueing_ms).await? {
+    let mut upload = match Upload::begin(access, to, offer, manner).await? {
         Ok(upload) => upload,
         Err(refusal) => return Ok(refusal),
     };
@@ -182,8 +186,10 @@ async fn receive(
     connection: &mut Connection,
     key: &BulkKey,
     packs: &[PackId],
+    is_compressed: bool,
 ) -> Result<(), StoreError> {
     let (began, mut frames) = (Instant::now(), BulkReceiver::new(key));
+    let mut codec = is_compressed.then(Codec::default);
     for batch in packs.chunks(BATCH_MAX) {
         let mut writers = Vec::new();
         for &pack in batch {
@@ -193,10 +199,10 @@ async fn receive(
                 if connection.is_reset() {
                     return Err(stencil_net::Error::Closed.into());
                 }
-                frames.expect(connection, writer.bytes_to_come());
+                frames.expect(connection, if is_compressed { 0 } else { writer.bytes_to_come() });
                 let chunk = within(SILENCE_MAX, frames.recv(connection)).await?;
                 let _turn = writes.turns.acquire().await;
-                writer.append(chunk)?;
+                writer.append(codec.as_mut().map_or(Ok(chunk), |it| it.expand(chunk))?)?;
                 if began.elapsed() >= NEWS_PERIOD && writes.is_news_due() {
                     store.report(FromNode::Arriving(pack));
                 }

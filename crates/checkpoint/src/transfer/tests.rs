@@ -17,7 +17,7 @@ const OTHER: PackId =
 
 fn put_other() -> Ask {
     let claim = Claim { backlog_max: u64::MAX, room_min: 0, is_last_resort: true };
-    Ask::Put(Offer { packs: vec![OTHER], bytes: 0, claim })
+    Ask::Put(Offer { packs: vec![OTHER], bytes: 0, claim }, false)
 }
 
 /// Writes a tiny pack of the same checkpoint as [`OTHER`].
@@ -62,12 +62,12 @@ async fn a_store_does_not_write_what_its_socket_still_holds_of_a_dropped_upload(
     let ((access, _), folder) = (Access::generate().unwrap(), tempfile::tempdir().unwrap());
     let store = Store::open(Folder::new(folder.path()), access.cluster_id()).unwrap();
     let mut listener = Listener::bind("127.0.0.1:0", &access).await.unwrap();
-    let (address, writes) = (listener.local_addr(), Writes::new(1));
+    let (address, writes) = (listener.local_addr(), Writes::new(1, WRITES_MAX));
     let turns = writes.turns.acquire_many(4).await.unwrap();
     let abandon = async {
-        let Ask::Put(offer) = put_other() else { unreachable!() };
+        let Ask::Put(offer, _) = put_other() else { unreachable!() };
         let mut upload =
-            upload::Upload::begin(&access, address, offer, 0).await.unwrap().ok().unwrap();
+            upload::Upload::begin(&access, address, offer, (0, false)).await.unwrap().ok().unwrap();
         for chunk in crate::pack::encode(OTHER, Vec::new()).chunks(16) {
             upload.send(chunk).await.unwrap();
         }
@@ -82,7 +82,7 @@ async fn four_writes_work_at_once_on_one_core_and_none_keeps_its_turn_while_it_w
     let ((access, _), folder) = (Access::generate().unwrap(), tempfile::tempdir().unwrap());
     let store = Store::open(Folder::new(folder.path()), access.cluster_id()).unwrap();
     let mut listener = Listener::bind("127.0.0.1:0", &access).await.unwrap();
-    let (address, writes) = (listener.local_addr(), Writes::new(1));
+    let (address, writes) = (listener.local_addr(), Writes::new(1, WRITES_MAX));
     let serve_two = async {
         let first = serve(&store, &access, &writes, listener.accept().await);
         tokio::join!(first, async {
@@ -103,4 +103,36 @@ async fn four_writes_work_at_once_on_one_core_and_none_keeps_its_turn_while_it_w
     };
     tokio::join!(serve_two, write_two);
     assert_eq!(store.packs().len(), 1);
+}
+
+#[tokio::test]
+async fn a_compressed_piece_is_stored_as_it_was_and_passed_on_likewise() {
+    let (access, _) = Access::generate().unwrap();
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let start =
+        |nth: usize| StoreServer::start(folders[nth].path(), ([127, 0, 0, 1], 0).into(), &access);
+    let (first, second) = (start(0).await.unwrap(), start(1).await.unwrap());
+    // It ends in zeros, so far fewer bytes are still to come than its header says.
+    let mut data = Vec::from_iter((0..400_001).flat_map(|it| f64::from(it).sqrt().to_le_bytes()));
+    data.resize(9 << 20 | 3, 0);
+    let bytes = crate::pack::encode(OTHER, vec![(PartitionId(0), Arc::new(data[..].into()))]);
+    let Ask::Put(offer, _) = put_other() else { unreachable!() };
+
+    let upload = upload::Upload::begin(&access, first.local_addr(), offer.clone(), (0, true));
+    let mut upload = upload.await.unwrap().ok().unwrap();
+    upload.send(&bytes).await.unwrap();
+    assert_eq!(upload.finish().await.unwrap(), Delivery::Stored);
+    let request = Ask::PassOn {
+        offer,
+        to: second.local_addr(),
+        backlog: u64::MAX,
+        queueing_ms: 0,
+        is_compressed: true,
+    };
+    let key = BulkKey::random().unwrap();
+    let mut connection = ask(&access, first.local_addr(), &request, &key, PATIENCE).await.unwrap();
+    assert_eq!(connection.recv::<Delivery>().await.unwrap(), Delivery::Stored);
+    for folder in &folders {
+        assert!(std::fs::read(folder.path().join(crate::pack::file_name(OTHER))).unwrap() == bytes);
+    }
 }

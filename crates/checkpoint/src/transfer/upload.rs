@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use stencil_net::{Access, BULK_FRAME_BYTES, BulkKey, BulkSender, CONNECT_TIMEOUT, Connection};
 
+use super::compression::{BLOCK_BYTES, Codec};
 use super::{Admission, Ask, Delivery, Offer, Verdict, ask, within};
 use crate::StoreError;
 
@@ -18,6 +19,7 @@ pub(super) const SYNC_MAX: Duration = Duration::from_secs(300);
 pub(super) struct Upload {
     connection: Connection,
     frames: BulkSender,
+    codec: Option<Codec>,
     queueing_ms: u32,
 }
 
@@ -28,18 +30,26 @@ impl Upload {
         access: &Access,
         store: SocketAddr,
         offer: Offer,
-        queueing_ms: u32,
+        (queueing_ms, is_compressed): (u32, bool),
     ) -> Result<Result<Self, Delivery>, StoreError> {
-        let key = BulkKey::random()?;
-        let mut connection = ask(access, store, &Ask::Put(offer), &key, DIAL_MAX).await?;
+        let (key, codec) = (BulkKey::random()?, is_compressed.then(Codec::default));
+        let mut connection =
+            ask(access, store, &Ask::Put(offer, is_compressed), &key, DIAL_MAX).await?;
         let admission: Admission = within(DIAL_MAX, connection.recv()).await?;
         connection.reset_when_dropped();
-        Ok(admission.map(|()| Self { connection, frames: BulkSender::new(key), queueing_ms }))
+        Ok(admission.map(|()| Self {
+            connection,
+            frames: BulkSender::new(key),
+            codec,
+            queueing_ms,
+        }))
     }
 
     /// Sends the next bytes of a pack.
     pub async fn send(&mut self, chunk: &[u8]) -> Result<(), StoreError> {
-        for part in chunk.chunks(BULK_FRAME_BYTES) {
+        for part in chunk.chunks(if self.codec.is_some() { BLOCK_BYTES } else { BULK_FRAME_BYTES })
+        {
+            let part = self.codec.as_mut().map_or(part, |codec| codec.compress(part));
             self.connection.limit_queueing(self.queueing_ms);
             within(SILENCE_MAX, self.frames.seal(part).send(&mut self.connection)).await?;
         }

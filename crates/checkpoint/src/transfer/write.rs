@@ -144,14 +144,16 @@ impl Save {
         backlog: u64,
         has_left: watch::Receiver<bool>,
     ) -> Delivery {
+        let is_local = (from, Some(to)) == (None, self.own) || self.stores[to].ip().is_loopback();
+        let is_compressed = !is_local && piece.shrinks();
         let offer = Offer { packs: piece.ids(), bytes: piece.bytes, claim };
         let outcome = match from {
             Some(from) => {
                 let (to, queueing_ms) = (self.stores[to], self.queueing_ms);
-                let request = Ask::PassOn { offer, to, backlog, queueing_ms };
+                let request = Ask::PassOn { offer, to, backlog, queueing_ms, is_compressed };
                 self.pass_on(self.stores[from], &request).await
             }
-            None => self.send(offer, to, &piece, has_left).await,
+            None => self.send(offer, to, &piece, is_compressed, has_left).await,
         };
         outcome.unwrap_or_else(|why| Delivery::Failed(why.to_string()))
     }
@@ -167,10 +169,12 @@ impl Save {
         offer: Offer,
         to: usize,
         piece: &Piece,
+        is_compressed: bool,
         mut has_left: watch::Receiver<bool>,
     ) -> Result<Delivery, StoreError> {
         let queueing_ms = if Some(to) == self.own { 0 } else { self.queueing_ms };
-        let begin = Upload::begin(&self.access, self.stores[to], offer, queueing_ms);
+        let begin =
+            Upload::begin(&self.access, self.stores[to], offer, (queueing_ms, is_compressed));
         let mut upload = match self.unless_stalled(&mut has_left, begin).await? {
             Ok(upload) => upload,
             Err(refusal) => return Ok(refusal),

@@ -15,7 +15,7 @@ const SHUTDOWN_MAX: Duration = Duration::from_secs(1);
 const FILES_MIN: u64 = 256;
 /// The files that each worker costs its node: those to supervise it, and connections to the store
 /// from workers here and elsewhere.
-const FILES_PER_WORKER: u64 = 12;
+const FILES_PER_WORKER: u64 = 24;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
