@@ -19,7 +19,7 @@ pub struct ReplicaConfirmation {
     /// What to ask each of them.
     pub id: ConfirmationId,
     /// The holders of each pack. Most packs share theirs with others.
-    holders: BTreeSet<BTreeSet<MachineName>>,
+    holders: Vec<Vec<MachineName>>,
     sessions: BTreeMap<MachineName, Option<u64>>,
 }
 
@@ -53,12 +53,13 @@ impl Inventory {
         let packs = manifest.pending_packs().chain(pages);
         // Each question would take up another thread of a store whose disk hangs.
         let replaced: BTreeSet<_> = self.connected().filter(|it| self.is_replaced(it)).collect();
-        let asked = |pack| {
-            self.staying_holders(pack).filter(|it| !replaced.contains(it)).cloned().collect()
-        };
-        let holders: BTreeSet<BTreeSet<_>> = packs.map(asked).collect();
-        let sessions = holders.iter().flatten().map(|name| (name.clone(), self.session(name)));
-        let sessions: BTreeMap<_, _> = sessions.collect();
+        let held = packs.map(|pack| self.copies.get(pack).map_or(&[][..], |it| &it.holders));
+        let is_asked = |it: &&MachineName| !replaced.contains(it) && !self.drained.contains(it);
+        let asked = |all: &[MachineName]| Vec::from_iter(all.iter().filter(is_asked).cloned());
+        let holders = Vec::from_iter(BTreeSet::from_iter(held).into_iter().map(asked));
+        let names = BTreeSet::from_iter(holders.iter().flatten()).into_iter();
+        let sessions: BTreeMap<_, _> =
+            names.map(|name| (name.clone(), self.session(name))).collect();
         for (_, machine) in self.machines.iter_mut().filter(|it| sessions.contains_key(it.0)) {
             machine.backlog.push(Question::Confirmation(self.confirmation));
         }

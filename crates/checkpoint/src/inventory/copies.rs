@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use smallvec::SmallVec;
 use stencil_model::FieldId;
 use stencil_protocol::{CheckpointId, JobId, MachineName, PackId, ShardId};
 
 use crate::COPIES;
 
-/// The packs of one field in one checkpoint, which are needed or let go together.
+/// The packs of one bundle in one checkpoint, which are needed or let go together.
 pub type GroupId = (JobId, CheckpointId, FieldId);
 
 #[derive(Clone, Debug, Default)]
@@ -30,7 +31,8 @@ struct Group {
 #[derive(Clone, Debug, Default)]
 pub struct Entry {
     pub bytes: u64,
-    pub holders: BTreeSet<MachineName>,
+    /// In the order of their names.
+    pub holders: SmallVec<[MachineName; COPIES]>,
 }
 
 pub fn group_of(pack: PackId) -> GroupId {
@@ -96,14 +98,14 @@ impl Copies {
     pub fn add(&mut self, pack: PackId, bytes: u64, holder: &MachineName, repair_at_ms: u64) {
         self.edit(pack, repair_at_ms, |entry| {
             entry.bytes = bytes;
-            entry.holders.insert(holder.clone());
+            if let Err(place) = entry.holders.binary_search(holder) {
+                entry.holders.insert(place, holder.clone());
+            }
         });
     }
 
     pub fn remove(&mut self, pack: PackId, holder: &MachineName, repair_at_ms: u64) {
-        self.edit(pack, repair_at_ms, |entry| {
-            entry.holders.remove(holder);
-        });
+        self.edit(pack, repair_at_ms, |entry| entry.holders.retain(|it| it != holder));
     }
 
     pub fn set_away(&mut self, holder: &MachineName, packs: BTreeSet<PackId>, repair_at_ms: u64) {

@@ -342,7 +342,7 @@ impl Inventory {
         let mut sources: Vec<_> = entry.holders.iter().collect();
         let first = (pack.shard.index() + pack.field.index()) % sources.len();
         sources.rotate_left(first);
-        sources.sort_by_key(|source| self.is_stalled(source));
+        sources.sort_by_key(|it| (self.is_stalled(it), self.machines[*it].backlog.is_busy()));
         let sources = sources.into_iter().map(|source| self.machines[source].store).collect();
         let until_ms = self.now_ms + REPAIR_TIMEOUT_MS + entry.bytes / DISK_BYTES_PER_MS_MIN;
         self.repairs.insert(pack, Repair { target: Some(target.clone()), until_ms });

@@ -58,6 +58,10 @@ impl Backlog {
         self.busy.get_or_insert((now_ms, true)).1 = true;
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.busy.is_some()
+    }
+
     pub fn is_late(&self, now_ms: u64) -> bool {
         self.due_ms.is_some_and(|due_ms| due_ms <= now_ms)
     }
@@ -146,7 +150,7 @@ impl Inventory {
     fn slowly_read_packs(&self) -> impl Iterator<Item = PackId> {
         let is_ahead = |name: &&MachineName| {
             let backlog = &self.machines[*name].backlog;
-            backlog.busy.is_none() && backlog.outruns_at_ms <= self.now_ms
+            !backlog.is_busy() && backlog.outruns_at_ms <= self.now_ms
         };
         let slow = self.machines.values().filter(|it| {
             it.backlog

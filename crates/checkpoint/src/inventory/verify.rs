@@ -4,15 +4,15 @@
 //! last, so old reports say nothing about them now (`journal/inherited-copies.md`). Copies that are
 //! all found sound after a round of verification began were all sound when it began.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_model::FieldId;
 use stencil_protocol::node::{StoreOrder, ToNode};
 use stencil_protocol::{CheckpointId, MachineName, PackId, ShardId};
 
 use super::ConfirmationStatus;
-use super::Inventory;
 use super::stalls::Question;
+use super::{Inventory, Machine};
 use crate::{COPIES, Manifest};
 
 /// How many pages one machine is asked to read at a time.
@@ -38,9 +38,15 @@ pub enum Reread {
 
 impl Reread {
     fn packs(self, manifest: &Manifest) -> impl Iterator<Item = PackId> {
-        let is_read =
-            move |it: &PackId| self == Self::All || Some(it.checkpoint) > manifest.oldest_kept();
-        manifest.pending_packs().filter(is_read)
+        manifest.pending_packs().filter(self.includes(manifest))
+    }
+
+    fn includes(self, manifest: &Manifest) -> impl Fn(&PackId) -> bool {
+        let sources = manifest.pending_sources().unwrap_or_default();
+        move |it| {
+            (it.job, Some(&it.checkpoint)) == (manifest.job(), sources.get(&it.field))
+                && (self == Self::All || Some(it.checkpoint) > manifest.oldest_kept())
+        }
     }
 }
 
@@ -66,16 +72,11 @@ impl Inventory {
     /// Begins a round of verification, and returns the packs to read. What was read
     /// before counts no longer, but a read that is under way is not asked for twice. It costs O(packs).
     pub fn begin_verification(&mut self, manifest: &Manifest, reread: Reread) -> Vec<PackId> {
-        let packs: Vec<_> = reread.packs(manifest).collect();
-        for &pack in &packs {
-            for name in self.copies.get(pack).into_iter().flat_map(|entry| &entry.holders) {
-                let Some(machine) = self.machines.get_mut(name) else { continue };
-                if machine.verifications.get(&pack).is_some_and(|it| it.is_passed) {
-                    machine.verifications.remove(&pack);
-                }
-            }
+        let is_read = reread.includes(manifest);
+        for machine in self.machines.values_mut() {
+            machine.verifications.retain(|pack, it| !(it.is_passed && is_read(pack)));
         }
-        packs
+        reread.packs(manifest).collect()
     }
 
     /// As many of the leading `pages` as their holders should be asked to read at a time.
@@ -104,26 +105,29 @@ impl Inventory {
         packs: &[PackId],
     ) -> Vec<(MachineName, ToNode)> {
         let Some(checkpoint) = manifest.pending() else { return Vec::new() };
-        let mut requests = BTreeMap::<MachineName, Vec<PackId>>::new();
+        let (mut held, mut requests) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for &pack in packs {
-            for name in self.copies.get(pack).into_iter().flat_map(|entry| &entry.holders) {
-                let is_spared = self.is_stalled(name)
-                    && !self.is_awaited(name)
-                    && !self.is_short_without_stalled(pack);
-                if is_spared || self.drained.contains(name) {
-                    continue;
-                }
-                let Some(machine) = self.machines.get_mut(name) else { continue };
-                if machine.verifications.get(&pack).is_none_or(|v| v.checkpoint != checkpoint) {
-                    let asked = Verification { checkpoint, is_passed: false };
-                    machine.verifications.insert(pack, asked);
-                    machine.backlog.push(Question::Verification(pack));
-                    requests.entry(name.clone()).or_default().push(pack);
-                }
+            self.staying_holders(pack).for_each(|name| held.entry(name).or_default().push(pack));
+        }
+        for (name, mut packs) in Vec::from_iter(held.into_iter().map(|it| (it.0.clone(), it.1))) {
+            if self.is_stalled(&name) && !self.is_awaited(&name) {
+                packs.retain(|&pack| self.is_short_without_stalled(pack));
+            }
+            let Some(Machine { verifications, backlog, .. }) = self.machines.get_mut(&name) else {
+                continue;
+            };
+            packs.retain(|pack| {
+                verifications.get(pack).is_none_or(|it| it.checkpoint != checkpoint)
+            });
+            for &pack in &packs {
+                verifications.insert(pack, Verification { checkpoint, is_passed: false });
+                backlog.push(Question::Verification(pack));
+            }
+            if !packs.is_empty() {
+                requests.push((name, ToNode::Store(StoreOrder::Verify(checkpoint, packs))));
             }
         }
-        let request = |(name, packs)| (name, ToNode::Store(StoreOrder::Verify(checkpoint, packs)));
-        requests.into_iter().map(request).collect()
+        requests
     }
 
     /// How the verification of this pack for the pending checkpoint stands. It is void if too few
@@ -138,8 +142,22 @@ impl Inventory {
 
     /// Whether each of those packs has enough verified copies. It costs O(packs).
     pub fn is_verified(&self, manifest: &Manifest, reread: Reread) -> bool {
-        let status = |pack| self.verification_status(manifest, pack);
-        reread.packs(manifest).all(|pack| matches!(status(pack), ConfirmationStatus::Enough(_)))
+        // Only the packs of a machine that has not read all its copies need a closer look.
+        let (is_read, mut doubtful) = (reread.includes(manifest), BTreeSet::<&PackId>::new());
+        for Machine { packs, verifications, .. } in self.machines.values() {
+            let passed = verifications.iter().filter(|(pack, it)| {
+                it.is_passed && Some(it.checkpoint) == manifest.pending() && is_read(pack)
+            });
+            if !passed.map(|it| it.0).eq(packs.iter().filter(|it| is_read(it))) {
+                doubtful.extend(packs);
+            }
+        }
+        reread.packs(manifest).all(|pack| match doubtful.contains(&pack) {
+            true => {
+                matches!(self.verification_status(manifest, pack), ConfirmationStatus::Enough(_))
+            }
+            false => self.is_replicated(pack),
+        })
     }
 
     /// Whether some pack of the saved checkpoint is on no connected machine. It costs O(fields).

@@ -14,6 +14,8 @@ const INHERITED_FACTOR_MIN: u64 = 5;
 /// Once a proof has lasted this long, the holders are told so often to renew their oldest readings.
 const RENEWAL_DELAY_MS: u64 = 16_000;
 const RENEWAL_PERIOD_MS: u64 = 2_000;
+/// A poll that has looked up so many packs leaves the rest to the next, which keeps the leader's turns short.
+const PACKS_IN_POLL: usize = 16_384;
 
 /// The evidence comes in the steps of [`Step`]. It covers the checkpoint's packs, and the pages of
 /// the record that a new driver would need with it. If a failure undoes a step, all are taken again,
@@ -87,6 +89,17 @@ impl Proof {
         std::mem::take(&mut self.has_read_on)
     }
 
+    /// Starts afresh if another checkpoint is pending. Returns whether readings are due to be renewed.
+    fn follow(&mut self, pending: Option<CheckpointId>, now_ms: u64) -> bool {
+        if self.checkpoint != pending {
+            (self.checkpoint, self.step) = (pending, Step::default());
+            (self.next_page, self.renew_at_ms) = (0, now_ms + RENEWAL_DELAY_MS);
+        }
+        (now_ms >= self.renew_at_ms)
+            .then(|| self.renew_at_ms = now_ms + RENEWAL_PERIOD_MS)
+            .is_some()
+    }
+
     /// Takes the next step if it can, and is `None` until the evidence is complete.
     ///
     /// If inherited packs and pages are most of the checkpoint, and were read within `trust_ms`, they
@@ -101,11 +114,7 @@ impl Proof {
         out: &mut Output,
     ) -> Option<Safety> {
         let manifest = &job.checkpoints.manifest;
-        if self.checkpoint != manifest.pending() {
-            (self.checkpoint, self.step) = (manifest.pending(), Step::default());
-            (self.next_page, self.renew_at_ms) = (0, now_ms + RENEWAL_DELAY_MS);
-        } else if now_ms >= self.renew_at_ms {
-            self.renew_at_ms = now_ms + RENEWAL_PERIOD_MS;
+        if self.follow(manifest.pending(), now_ms) {
             registry.tell_nodes(out, inventory.request_renewal(manifest));
         }
         loop {
@@ -137,6 +146,9 @@ impl Proof {
                     Some(&pack) => match inventory.verification_status(manifest, pack) {
                         ConfirmationStatus::Enough(_) => {
                             unverified.pop();
+                            if unverified.len() % PACKS_IN_POLL == PACKS_IN_POLL - 1 {
+                                return None;
+                            }
                             continue;
                         }
                         ConfirmationStatus::Waiting => {
