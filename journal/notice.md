@@ -12,7 +12,7 @@ with 2.4 GB on the machine it took 38.5 s during a save, and 14.2 s just after o
 | Who asks | The node runs `stencil drain` | Not built. That drain outlasts a restart, can be refused, and is judged one machine at a time. Each node would also poll the whole status |
 | | **The node says that it is leaving, and the leader logs all such machines at once** | Chosen. The drain ends with that run of the node |
 | Too few machines stay | Wait for a replacement | Not built. Stopping a cluster would then take minutes |
-| | **Stop once the others have taken what they can** | Chosen. With none staying, that is at once |
+| | **Stop once the others have taken what they can** | Chosen. With none staying, that is at once. A job that cannot move [now saves first](sharing.md) |
 | The pending save | Give it up, and begin one without the machine | Not built. Under steady notices nothing would be saved |
 | | **Finish it at full speed** | Chosen |
 | Lifting throttles | A new deadline for each transfer | Not built. It must find every save and repair, also those that begin later |

@@ -1,7 +1,5 @@
 //! `stencil suspend`, `release` and `update`: what a live job asks of the cluster.
 
-use std::time::Duration;
-
 use stencil_client::words;
 use stencil_protocol::client::Update;
 use stencil_protocol::status::JobState;
@@ -10,17 +8,16 @@ use super::options::{Workers, workers};
 use super::requests::ForJob;
 use crate::{Context, Error, Result};
 
-const POLL_EVERY: Duration = Duration::from_millis(200);
-
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
 pub(crate) struct Set {
     #[command(flatten)]
     target: ForJob,
     /// Run on this many workers, or on `all` that no other job wants
-    #[arg(long, value_name = "N", value_parser = workers, required_unless_present = "priority")]
+    #[arg(long, value_name = "N", value_parser = workers, group = "change")]
     workers: Option<Workers>,
     /// A job of higher priority starts first, and does not shrink for a lower one
-    #[arg(long, value_name = "N", allow_negative_numbers = true)]
+    #[arg(long, value_name = "N", allow_negative_numbers = true, group = "change")]
     priority: Option<i32>,
 }
 
@@ -35,7 +32,7 @@ pub(crate) fn suspend(target: ForJob, context: &Context) -> Result<()> {
             context.note(format_args!("{name} is {}.", words::state(&job.state)));
             return Ok(());
         }
-        std::thread::sleep(POLL_EVERY);
+        std::thread::sleep(std::time::Duration::from_millis(200));
     }
 }
 

@@ -3,7 +3,7 @@
 use stencil_protocol::client::JobSpec;
 use stencil_protocol::{JobId, MachineName};
 
-/// What a job called `name` asks for unless told otherwise: every idle worker, templates, load
+/// What a job called `name` asks for unless told otherwise: every free worker, templates, load
 /// balancing, and checkpoints that lose at most a minute of work.
 pub fn job_spec(name: impl Into<String>) -> JobSpec {
     JobSpec {

@@ -255,3 +255,20 @@ fn a_job_that_has_run_nothing_shrinks_but_not_for_a_lower_priority() {
     first.finish(&mut world);
     assert_eq!(world.rollbacks("job"), []);
 }
+
+#[test]
+fn a_suspension_is_not_taken_for_a_failure() {
+    let (mut world, mut driver) = running(3, |spec| spec.checkpoint_every_ms = None);
+    for key in (9000..9020).step_by(2) {
+        for request in [update(key, Update::Suspend), update(key + 1, Update::Release)] {
+            assert_eq!(world.ask(request), Reply::Accepted);
+            world.run(2000);
+        }
+    }
+    driver.run(&mut world, 1000);
+    assert_eq!(world.rollbacks("job").len(), 10);
+    assert!(!driver.has_heard("has rolled back"));
+    let state = world.controller.snapshot();
+    assert_eq!(state.named("job").unwrap().events.rollback_times_ms().count(), 0);
+    driver.finish(&mut world);
+}

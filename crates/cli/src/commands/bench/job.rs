@@ -38,7 +38,7 @@ pub(crate) struct JobArgs {
     /// On automatic tiles, how many launches share one exchange [default: chosen from the delay]
     #[arg(long, value_name = "K", value_parser = clap::value_parser!(u32).range(1..))]
     ghost_zones: Option<u32>,
-    /// Wait for this many workers and use no more [default: all that are idle]
+    /// Wait for this many workers and use no more [default: all that no other job wants]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     use_workers: Option<u32>,
     /// Hold this many more workers idle, to replace lost ones

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use stencil_model::Iteration;
 use stencil_protocol::CheckpointId;
+use stencil_protocol::status::EventKind::{CheckpointSaved, Committed, Suspended};
 use stencil_protocol::status::{Event, EventKind};
 
 const EVENTS_MAX: usize = 8192;
@@ -42,10 +43,10 @@ impl Events {
         self.kept.range(self.kept.partition_point(|e| e.index < index)..).cloned().collect()
     }
 
-    /// The events since the job last got further or saved a checkpoint, newest first.
+    /// The events since the job last got further, saved a checkpoint or was suspended, newest first.
     fn since_progress(&self) -> impl Iterator<Item = &EventKind> {
         self.kept.iter().rev().map(|event| &event.kind).take_while(|kind| {
-            !matches!(kind, EventKind::Committed | EventKind::CheckpointSaved { .. })
+            !matches!(kind, Committed | CheckpointSaved { .. } | Suspended { .. })
         })
     }
 
@@ -58,10 +59,12 @@ impl Events {
         })
     }
 
-    /// When the job has rolled back, oldest first.
+    /// When the job has rolled back, oldest first. A suspension is no failure, and does not count.
     pub fn rollback_times_ms(&self) -> impl Iterator<Item = u64> {
-        let rollbacks = self.kept.iter().filter(|it| matches!(it.kind, EventKind::Resumed { .. }));
-        rollbacks.map(|event| event.time_ms)
+        let is_rollback = |(before, it): &(&Event, &Event)| {
+            matches!(it.kind, EventKind::Resumed { .. }) && !matches!(before.kind, Suspended { .. })
+        };
+        self.kept.iter().zip(self.kept.iter().skip(1)).filter(is_rollback).map(|it| it.1.time_ms)
     }
 
     /// When this checkpoint was saved, if that is still known.
