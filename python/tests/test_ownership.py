@@ -233,13 +233,14 @@ def test_a_job_that_would_wait_for_ever_for_the_scripts_other_job_is_refused(scr
     driver = script("""
         first = stencil.Job()
         field(first).fetch()
-        second = stencil.Job()
-        if sys.argv[1:]:
+        second = stencil.Job(workers=None if "shared" in sys.argv else 4)
+        if "in turn" in sys.argv:
             first.finish()
         print(field(second).fetch().mean())
     """)
     assert "workers=" in own_cluster.run("run", driver, code=3)[1]
-    assert own_cluster.run("run", driver, "--", "in turn")[0] == "1.0\n"
+    for way in ("in turn", "shared"):
+        assert own_cluster.run("run", driver, "--", way)[0] == "1.0\n"
 
 
 def test_jobs_that_have_shared_out_the_workers_wait_for_missing_ones(monkeypatch):

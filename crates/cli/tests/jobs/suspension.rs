@@ -126,7 +126,8 @@ fn a_job_that_cannot_save_keeps_its_workers_until_another_needs_them() {
         // A suspension that has only been proposed would not show yet.
         std::thread::sleep(Duration::from_secs(1));
         let before = bed.status("sea");
-        assert_eq!(bed.lab().start(RING).digest(), reference(RING));
+        let ring = bed.lab().start(&format!("{RING} --use-workers 2"));
+        assert_eq!(ring.digest(), reference(RING));
         let after = bed.status("sea");
         watch.check()?;
         assert_eq!((before.workers.len(), after.state), (2, JobState::Suspended));
