@@ -26,7 +26,7 @@ const PAYBACK: f64 = 2.0;
 const SAVING_MARGIN: f64 = 0.25;
 /// An imbalance is expected to last this many times as long as it has been seen.
 const PERSISTENCE: f64 = 2.0;
-/// The same for one that a job has had from its start, and for what its first patches leave of that.
+/// The same for one that a job has had from its start or since its ranks changed, and for what its first patches leave of that.
 const PERSISTENCE_FROM_START: [f64; 3] = [32.0, 16.0, 4.0];
 /// After the first patch, an imbalance must have lasted this many iterations.
 const PROOF_ITERATIONS: f64 = 16.0;
@@ -101,6 +101,8 @@ pub struct Balancer {
     pause_gap_ms: Option<f64>,
     /// How many plans it has advised.
     patches: usize,
+    /// The job's [`membership`], and how many of those plans came before it.
+    members: ((usize, Option<RankId>), usize),
     /// The fewest iterations for which an imbalance must have lasted. It doubles with each patch and
     /// halves in quiet times, so a load that moves faster than patches can follow is left alone.
     proof_iterations: f64,
@@ -213,6 +215,9 @@ impl Balancer {
                 Placed { iteration: now.placed_at, since_ms: now.time_ms, ..Placed::default() };
             self.watch.interrupt(now.iterations);
             self.selection.follow(now);
+            if self.members.0 != membership(now) {
+                (self.members, self.proof_iterations) = ((membership(now), self.patches), 0.0);
+            }
             return None;
         }
         self.placed.is_settled |= self.placed.windows == 0 && now.iterations > now.placed_at + 4;
@@ -319,6 +324,9 @@ impl Balancer {
         if trial.gain(span) < GAIN_MIN {
             // The prediction was wrong, so the next one needs more evidence than this verdict had.
             self.proof_iterations = 2.0 * self.proof_iterations.max(span.whole.iterations);
+        } else {
+            // Patches can follow this load.
+            self.proof_iterations /= 2.0;
         }
         let (harm, Plan { reversal, transfer_bytes, .. }) = (trial.harm(span), trial.plan);
         let stall = self.transfers.stall(transfer_bytes, &span.recent, now);
@@ -360,13 +368,13 @@ impl Balancer {
         if !now.placement.ranks().all(|rank| answers.contains_key(&rank)) {
             return None;
         }
-        let uses_empty_ranks = self.patches == 0 || span.whole.wall_ms > EMPTY_RANK_PROOF_MS;
+        let uses_emptied = span.whole.wall_ms > EMPTY_RANK_PROOF_MS;
         let (was_idle, has_work) =
             (&self.selection.idle, |it| !now.placement.partitions(it).is_empty());
         let usable = |rank| match rank {
             _ if choice.as_ref().map_or(was_idle, |it| &it.idle).contains(&rank) => 0.0,
             _ if was_idle.contains(&rank) => RETURNING_SHARE,
-            _ => f64::from(uses_empty_ranks || has_work(rank)),
+            _ => f64::from(uses_emptied || !now.placement.is_emptied(rank)),
         };
         let ranks = now.placement.ranks().filter(|&rank| has_work(rank) || usable(rank) > 0.0);
         let ranks = Ranks::from_iter(ranks.map(|rank| (rank, now.placement.capacity(rank))));
@@ -462,24 +470,15 @@ impl Balancer {
             (Kind::Afresh, stall) => Some(stall).filter(|it| it.restarts)?,
             (_, stall) => stall,
         };
-        let seen_ms = now.time_ms - self.placed.since_ms;
-        let mut lasts_ms = match cause {
+        let lasts_ms = match cause {
             Cause::Proven => self.lasts_ms(span),
             Cause::Lopsided if plan.kind == Kind::Relieve => {
                 self.lasts_ms(span).max(STRAGGLER_LASTS_MS)
             }
             Cause::Lopsided => return None,
             Cause::Selection if stall.restarts => RESTART_LASTS_MS,
-            Cause::Selection => PAUSE_LASTS_MS.max(seen_ms),
+            Cause::Selection => PAUSE_LASTS_MS.max(now.time_ms - self.placed.since_ms),
         };
-        if !now.is_paused && !stall.restarts {
-            // Sickness passes, and the next pause would make the same moves for less.
-            let is_sickness = self.selection.has_sick || *cause == Cause::Selection;
-            let sickness_ms = is_sickness.then_some(SICKNESS_LASTS_MS.max(seen_ms));
-            let pause = self.pause_gap_ms.zip(self.paused_ms);
-            let pause_ms = pause.map(|(gap_ms, at_ms)| gap_ms.max(now.time_ms - at_ms) / 2.0);
-            lasts_ms = sickness_ms.into_iter().chain(pause_ms).fold(lasts_ms, f64::min);
-        }
         let pays = self.pays(gain, stall, lasts_ms, span, now);
         if let Some(Choice { idle, forecast_ms, .. }) = choice {
             let (step_ms, busiest_ms) = (window.iteration_ms(), plan.after_ms);
@@ -499,14 +498,19 @@ impl Balancer {
 
     /// For how long the imbalance of `span` is expected to last.
     fn lasts_ms(&self, span: &Span) -> f64 {
-        let from_start = PERSISTENCE_FROM_START.get(self.patches).filter(|_| span.is_everything);
+        let from_start = PERSISTENCE_FROM_START.get(self.patches - self.members.1).filter(|_| span.is_everything);
         from_start.unwrap_or(&PERSISTENCE) * span.whole.wall_ms
     }
 
     /// Whether a patch saves enough, against an imbalance that lasts this long or to the job's end.
     fn pays(&self, gain: f64, stall: Stall, lasts_ms: f64, span: &Span, now: &Situation) -> bool {
         let left_ms = now.iterations_left.map(|left| left as f64 * span.recent.period_ms());
-        let saved_ms = gain * lasts_ms.min(left_ms.unwrap_or(lasts_ms));
+        // Sickness passes, and the next pause would make the same moves for less.
+        let sickness_ms = SICKNESS_LASTS_MS.max(now.time_ms - self.placed.since_ms);
+        let sickness_ms = (self.selection.has_sick || !self.selection.idle.is_empty()).then_some(sickness_ms);
+        let pause_ms = self.pause_gap_ms.zip(self.paused_ms).map(|(gap_ms, at_ms)| gap_ms.max(now.time_ms - at_ms) / 2.0);
+        let limits = [sickness_ms, pause_ms].into_iter().flatten().filter(|_| !now.is_paused && !stall.restarts);
+        let saved_ms = gain * limits.chain(left_ms).fold(lasts_ms, f64::min);
         gain > GAIN_MIN.max(self.harm / 2.0) + self.placed.history.wander
             && saved_ms > PAYBACK * stall.ms
     }

@@ -7,10 +7,12 @@ use stencil_model::PartitionId;
 use super::adopt::Frontier;
 use super::{Draft, Planned};
 use crate::graph::neighbours;
-use crate::{Move, Planner, RankId, Ranks};
+use crate::{Move, Planner, RankId, Ranks, Rearrangement};
 
 /// A rank gives the loosest of this many partitions: its first that have not moved.
 const CANDIDATES: usize = 32;
+/// Costs are uneven if some rank's count of partitions differs from its work by one part in this many.
+const UNEVEN_DIVISOR: u64 = 4;
 
 /// For each rank that has been asked to give, its candidates and the partitions that follow them.
 /// They are kept, so that no partition that has moved is passed over twice.
@@ -42,6 +44,18 @@ impl Planner<'_> {
             draft.gather(rank, share, &mut levy, &mut candidates, cores);
         }
         Ok(draft.finish())
+    }
+
+    /// Like [`Self::grow`], for a job that has a balancer. If costs have proved uneven, shares by count
+    /// would be far from fair. So the new ranks then join empty, and the balancer fills them.
+    pub fn grow_by_cost(self, joining: &Ranks) -> Planned {
+        let held = self.placement.ranks.values().map(|it| (it.partitions.len() as u64, it.fill));
+        let mut held = held.filter(|&(count, _)| count > 0);
+        if !held.any(|(count, fill)| count.abs_diff(fill) > 1 + fill / UNEVEN_DIVISOR) {
+            return self.grow(joining);
+        }
+        self.placement.check_ranks(&Default::default(), joining)?;
+        Ok(Rearrangement { join: joining.clone(), ..Rearrangement::default() })
     }
 
     /// Takes `count` partitions, one at a time, from whoever is fullest.
