@@ -130,6 +130,7 @@ struct Placed {
     for_pause: Option<Verdict>,
     history: History,
     windows: u64,
+    windows_at_pause: u64,
     /// Whether it has been seen to be even, or is no longer young.
     is_settled: bool,
     inquiry: Option<Inquiry>,
@@ -233,6 +234,12 @@ impl Balancer {
     /// new owners can then read the partitions from the stores.
     pub fn on_end_of_pause(&mut self, now: &Situation) -> Option<Advice> {
         self.pause_gap_ms = self.paused_ms.replace(now.time_ms).map(|it| now.time_ms - it);
+        // A pause would count as waiting. But a job that pauses all the time has no other windows.
+        if self.placed.windows
+            > std::mem::replace(&mut self.placed.windows_at_pause, self.placed.windows) + 2
+        {
+            self.watch.interrupt(now.iterations);
+        }
         let is_current = now.is_steady && now.placed_at == self.placed.iteration;
         let verdict = self.placed.for_pause.take().filter(|_| is_current)?;
         Some(self.carry_out(verdict, now))
@@ -498,7 +505,9 @@ impl Balancer {
 
     /// For how long the imbalance of `span` is expected to last.
     fn lasts_ms(&self, span: &Span) -> f64 {
-        let from_start = PERSISTENCE_FROM_START.get(self.patches - self.members.1).filter(|_| span.is_everything);
+        let from_start = PERSISTENCE_FROM_START
+            .get(self.patches - self.members.1)
+            .filter(|_| span.is_everything);
         from_start.unwrap_or(&PERSISTENCE) * span.whole.wall_ms
     }
 
@@ -507,9 +516,16 @@ impl Balancer {
         let left_ms = now.iterations_left.map(|left| left as f64 * span.recent.period_ms());
         // Sickness passes, and the next pause would make the same moves for less.
         let sickness_ms = SICKNESS_LASTS_MS.max(now.time_ms - self.placed.since_ms);
-        let sickness_ms = (self.selection.has_sick || !self.selection.idle.is_empty()).then_some(sickness_ms);
-        let pause_ms = self.pause_gap_ms.zip(self.paused_ms).map(|(gap_ms, at_ms)| gap_ms.max(now.time_ms - at_ms) / 2.0);
-        let limits = [sickness_ms, pause_ms].into_iter().flatten().filter(|_| !now.is_paused && !stall.restarts);
+        let sickness_ms =
+            (self.selection.has_sick || !self.selection.idle.is_empty()).then_some(sickness_ms);
+        let pause_ms = self
+            .pause_gap_ms
+            .zip(self.paused_ms)
+            .map(|(gap_ms, at_ms)| gap_ms.max(now.time_ms - at_ms) / 2.0);
+        let limits = [sickness_ms, pause_ms]
+            .into_iter()
+            .flatten()
+            .filter(|_| !now.is_paused && !stall.restarts);
         let saved_ms = gain * limits.chain(left_ms).fold(lasts_ms, f64::min);
         gain > GAIN_MIN.max(self.harm / 2.0) + self.placed.history.wander
             && saved_ms > PAYBACK * stall.ms

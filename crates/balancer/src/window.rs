@@ -279,6 +279,8 @@ impl Watch {
         let (opened_ms, first_iteration) = opened?;
         window.iterations = now.iterations.checked_sub(first_iteration)? as f64;
         window.wall_ms = now.time_ms - opened_ms;
+        // Workers report a pause only after it, which may be in a later window.
+        window.ungranted_ms = window.ungranted_ms.min(window.wall_ms);
         window.saving_ms = if now.is_saving { window.wall_ms } else { 0.0 };
         window.mean_ms /= all_cores;
         let ranks = now.placement.ranks().filter(|rank| !idle.contains(rank));

@@ -423,3 +423,12 @@ fn r7_a_stall_is_priced_by_the_rate_of_the_last_transfer() {
         assert!((0.7..1.4).contains(&(forecast_ms / true_ms)), "{forecast_ms} against {true_ms}");
     }
 }
+
+#[test]
+fn r11_workers_that_join_an_uneven_job_speed_it_up_and_never_slow_it() {
+    let mut run = Run::on(20, World::named("globe", 23, 1));
+    let before = run.until(200).efficiency_until(400);
+    run.admit_all();
+    let (during, after) = (run.efficiency_until(440), run.until(600).efficiency_until(800));
+    assert!(during > 0.95 * before && after > 1.08 * before, "{before} {during} {after}");
+}

@@ -106,12 +106,17 @@ pub struct Run {
 
 impl Run {
     pub fn new(world: World) -> Self {
+        Self::on(world.workers, world)
+    }
+
+    /// A job that begins on only so many of the world's workers.
+    pub fn on(workers: u32, world: World) -> Self {
         let capacity = |id: u32| Capacity {
             cores: world.cores,
             memory_bytes: world.memory_bytes,
             machine: world.machine_of(id as usize) as u64,
         };
-        let ranks = (0..world.workers).map(|id| (RankId(id), capacity(id))).collect();
+        let ranks = (0..workers).map(|id| (RankId(id), capacity(id))).collect();
         let mut placement =
             if world.begins_scattered { Placement::scattered() } else { Placement::default() };
         placement.restart(&world.structure, &BTreeSet::new(), &ranks).unwrap();
@@ -179,6 +184,18 @@ impl Run {
             }
         }
         self
+    }
+
+    /// Lets the rest of the world's workers join.
+    pub fn admit_all(&mut self) {
+        let (first, capacity) =
+            (self.placement.ranks().len() as u32, self.placement.capacity(RankId(0)));
+        let joining = (first..self.world.workers)
+            .map(|id| (RankId(id), Capacity { machine: id.into(), ..capacity }));
+        let planner = self.placement.planner(&self.structure, &|_| 0);
+        let plan = planner.grow_by_cost(&joining.collect()).unwrap();
+        self.placement.rearrange(&self.structure, &plan).unwrap();
+        self.patched = self.granted;
     }
 
     pub fn finish(&mut self) -> &mut Self {

@@ -304,7 +304,9 @@ pub fn plan_allocation(
     let joining = job.allocation.capacities(&new_workers);
     let (plan, reason) = if evicted.is_empty() {
         let names = list(new_workers.iter().map(|worker| &worker.name));
-        (planner.grow(&joining), format!("{names} joined"))
+        let plan =
+            if job.spec.balance { planner.grow_by_cost(&joining) } else { planner.grow(&joining) };
+        (plan, format!("{names} joined"))
     } else {
         let machines =
             evicted.iter().filter_map(|&id| Some(&job.allocation.get(id)?.info.name.machine));
