@@ -125,11 +125,13 @@ impl Planner {
         let before_ms = present.peak_ms();
         let plan = |kind, draft: Draft| self.plan(model, before_ms, kind, &draft);
         if self.is_for_selection {
+            let window = &self.sample.window;
+            let waiting = (1.0 - window.peak_ms() / window.iteration_ms()).max(0.0);
             let afresh = (self.may_start_again && !self.is_scattered).then(|| self.by_cost(model));
             let afresh = afresh.flatten().map(|draft| plan(Kind::Afresh, draft));
             return afresh
                 .into_iter()
-                .chain([plan(Kind::Refine, present.rationed().refined())])
+                .chain([plan(Kind::Refine, present.rationed(waiting).refined())])
                 .collect();
         }
         let stragglers = model.stragglers(self.is_sudden.then_some(&self.sample.window));

@@ -240,6 +240,7 @@ impl Balancer {
         {
             self.watch.interrupt(now.iterations);
         }
+        self.placed.reviewed.1 = false;
         let is_current = now.is_steady && now.placed_at == self.placed.iteration;
         let verdict = self.placed.for_pause.take().filter(|_| is_current)?;
         Some(self.carry_out(verdict, now))
@@ -259,9 +260,11 @@ impl Balancer {
         self.placed.reviewed = (now.time_ms, now.is_paused);
         let span = Some(span).filter(|it| it.recent.wall_ms > SELECTION_WINDOW_MS[0])?;
         let choice = self.selection.review(&span, now);
-        let is_wanted = choice.is_some() || now.is_paused && span.excess > EVEN_PEAK - 1.0;
-        self.placed.for_pause.take_if(|_| !is_wanted || !now.is_paused);
-        is_wanted.then(|| self.inquire(span, Cause::Selection, choice, now))
+        // Only a choice can change during a pause.
+        let is_stale = |it: &mut Verdict| !now.is_paused || it.choice.is_some() && choice.is_none();
+        let is_new = self.placed.for_pause.take_if(is_stale).is_some() || !was_paused;
+        (choice.is_some() || now.is_paused && is_new && span.excess > EVEN_PEAK - 1.0)
+            .then(|| self.inquire(span, Cause::Selection, choice, now))
     }
 
     fn is_idle(&self) -> bool {

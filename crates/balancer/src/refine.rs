@@ -36,9 +36,9 @@ const SCORINGS_MAX: usize = 1 << 23;
 /// its part of those that must move.
 const RATION_SHARE: f64 = 0.35;
 const RATION_SLACK: f64 = 1.3;
-/// A job from which sick machines are taken mostly waits. So it gains more from whole regions than from
-/// even loads, and a rank may stay above the ideal time by this share.
-const EMPTYING_SLACK: f64 = 0.25;
+/// A job that waits gains more from whole regions than from even loads. So when ranks are emptied, the
+/// others may stay above the ideal time by this times the share of its time that it waits.
+const EMPTYING_SLACK: f64 = 0.4;
 
 /// What refining strives for.
 #[derive(Clone, Copy)]
@@ -104,15 +104,16 @@ impl<'a> Draft<'a> {
         draft
     }
 
-    /// Limits what each rank receives, since the job waits for the one that receives most.
-    pub fn rationed(mut self) -> Self {
+    /// Limits what each rank receives, since the job waits for the one that receives most. The job now
+    /// spends the share `waiting` of its time on waits that even loads would not end.
+    pub fn rationed(mut self, waiting: f64) -> Self {
         let (used, emptied): (Vec<_>, Vec<_>) =
             self.ranks().partition(|&it| self.model.power(it) > 0.0);
         let each = |ranks: &[usize]| {
             ranks.iter().map(|&it| self.loads[it].bytes).sum::<f64>() / used.len() as f64
         };
         let ration = (RATION_SHARE * each(&used)).max(RATION_SLACK * each(&emptied)).max(1.0);
-        self.slack = if emptied.is_empty() { 0.0 } else { EMPTYING_SLACK };
+        self.slack = if emptied.is_empty() { 0.0 } else { EMPTYING_SLACK * waiting };
         used.iter().for_each(|&rank| self.rations[rank] = self.loads[rank].bytes + ration);
         self
     }

@@ -63,7 +63,9 @@ impl Transfers {
         let assumed = ASSUMPTION_BYTES.powi(2);
         let ms_per_byte =
             (self.products + assumed / ASSUMED_TRANSFER_BYTES_PER_MS) / (self.squares + assumed);
-        let ms = bytes * ms_per_byte + recent.iteration_ms() / 2.0;
+        // Partitions must first come to the same place, as they already have in a pause.
+        let ms =
+            bytes * ms_per_byte + if now.is_paused { 0.0 } else { recent.iteration_ms() / 2.0 };
         let is_quicker =
             |it: &Stall| ms > RESTART_TRANSFER_MS_MIN.max(RESTART_ADVANTAGE_MIN * it.ms);
         Stall::of_restart(recent, now).filter(is_quicker).unwrap_or(Stall {

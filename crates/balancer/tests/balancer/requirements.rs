@@ -427,6 +427,8 @@ fn r7_a_stall_is_priced_by_the_rate_of_the_last_transfer() {
 #[test]
 fn r11_workers_that_join_an_uneven_job_speed_it_up_and_never_slow_it() {
     let mut run = Run::on(20, World::named("globe", 23, 1));
+    // The transfer itself is then too short to show.
+    run.world.partition_bytes = 1 << 16;
     let before = run.until(200).efficiency_until(400);
     run.admit_all();
     let (during, after) = (run.efficiency_until(440), run.until(600).efficiency_until(800));
