@@ -34,6 +34,7 @@ An entry describes the code as it was then, so it may name files that have since
 ## Control
 
 - [client.md](client.md): a statement stream that never depends on timing; dial every controller but ask one; reading a lagged reduction costs messages, not time.
+- [leader-at-scale.md](leader-at-scale.md): a rig of 12,000 machines, and what it found in greetings, rollbacks, heartbeats and ghost zones.
 - [grants-down-a-tree.md](grants-down-a-tree.md): a large job's grants go down the reduction tree, and its reports come up it, as a fast path only.
 - [grants.md](grants.md): grants are sized by count and run ahead by time; what the controller costs at 1,200 and 12,000 workers.
 - [control-flow.md](control-flow.md): branches and breaks on the workers from one forward jump; what may be skipped counts for nothing afterwards; histories as registers.

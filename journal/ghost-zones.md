@@ -19,7 +19,7 @@ Since a copy has its owner's inputs, a failure in it is a failure of the owner's
 Waiting for the owner to fail instead would hang on a kernel that fails only on parts.
 
 Ranks do not negotiate. One order lists every tile's owner, and each rank repeats the backward walk for the ranks near it. That order costs a byte or three
-for each tile and rank, at each patch, but only in a job that has ghost zones.
+for each tile and rank, at each patch, but only in a job that has ghost zones. A rank is [now told only of nearby tiles](leader-at-scale.md#ghost-zones).
 
 Constants are sent once. Sending them with each refresh would take seven planes for the ocean's two. The refresh for a loop's next round is sent before the
 loop's test is known, so it overlaps the reduction. Neither was measured by itself.

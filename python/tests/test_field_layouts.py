@@ -292,3 +292,14 @@ def test_a_tile_that_would_stay_land_cannot_be_added():
         with pytest.raises(BadInput, match="cannot be flooded"):
             job.edit(add=[3])
         assert job.partitions == [0, 1, 2]
+
+
+def test_any_slice_is_fetched_from_the_tiles_that_hold_it(job):
+    sea = np.ones((11, 14), bool)
+    sea[:3, :4] = False
+    grid = job.grid(sea.shape, (4, 3), mask=sea)
+    field = grid.field("u", np.arange(154.0).reshape(sea.shape))
+    whole = field.fetch()
+    cells = [np.s_[row, column] for row in range(11) for column in (0, 3, 4, 8, 9, 13)]
+    for key in [*cells, np.s_[5:2], np.s_[:0, 3], np.s_[11:], np.s_[::-5, 1::12], np.s_[2:6, 3:10]]:
+        np.testing.assert_equal(field[key], whole[key])

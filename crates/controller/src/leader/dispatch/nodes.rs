@@ -3,7 +3,7 @@
 use stencil_checkpoint::Owner;
 use stencil_protocol::client::Outcome;
 use stencil_protocol::node::{self, DriverEnd, FromNode, Printer, ToNode};
-use stencil_protocol::{JobId, MachineName, WorkerName};
+use stencil_protocol::{CorrelatedLoss, JobId, MachineName, WorkerName};
 
 use crate::leader::Leader;
 use crate::leader::cluster::drains::{View, newly_leaving};
@@ -177,8 +177,12 @@ impl Leader {
         let mut repaired = self.inventory.take_repaired();
         for job in state.live.values().chain(&state.shelf) {
             let is_repaired = repaired.iter().any(|it| it.0.job == job.id);
+            // The walk over all packs is in vain unless some loss would spare some machine.
+            let spares = |loss: &CorrelatedLoss| {
+                self.registry.connected_nodes().any(|(_, node)| !loss.takes(&node.domain))
+            };
             if let Some(logged) = job.checkpoints.risks()
-                && (is_repaired || logged.iter().any(|it| self.inventory.can_avoid(it)))
+                && logged.iter().any(|it| self.inventory.can_avoid(it) || is_repaired && spares(it))
                 && let Some(saved) = job.checkpoints.replicated()
                 && let Some(risks) = self
                     .inventory
