@@ -84,7 +84,7 @@ pub async fn write_shard(
             let work = save.clone().run(
                 transfer,
                 it.piece.clone(),
-                router.backlog(),
+                router.helper_backlog_max(),
                 it.has_left.subscribe(),
             );
             it.tasks.push(tasks.spawn(async move { (transfer, work.await) }));
