@@ -90,14 +90,7 @@ fn obey(
 ) -> io::Result<()> {
     socket.get_mut().write_all(&rustix::thread::gettid().as_raw_pid().to_be_bytes())?;
     loop {
-        // The node tells the time by a worker's answers, so a hurry gets none.
-        let directive = loop {
-            match read(&mut socket)? {
-                Directive::Hurry(_) => {}
-                other => break other,
-            }
-        };
-        if let Directive::Leader(address) = directive {
+        if let Directive::Leader(address) = read(&mut socket)? {
             leader.send_replace(Some(address));
         }
         let sample = slot.try_lock().ok().and_then(|mut sample| sample.take());

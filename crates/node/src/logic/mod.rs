@@ -42,8 +42,6 @@ pub enum Directive {
     Leader(String),
     /// Show that you are alive.
     Ping,
-    /// Save at full speed for so many milliseconds.
-    Hurry(u64),
 }
 
 /// What a node wants done.
@@ -81,8 +79,6 @@ pub enum Action {
     },
     /// Kill this job's driver, and do not report its end.
     StopDriver(JobId),
-    /// Send repairs at full speed for so many milliseconds.
-    Hurry(u64),
     /// End this process, and with it the workers and drivers.
     Stop,
 }
@@ -239,13 +235,7 @@ impl Node {
             // Only the leader of the highest term seen gives orders.
             _ if !from_leader => {}
             ToNode::Heartbeat(extra) => (self.led_ms, self.search.extra_ms) = (now, extra.into()),
-            ToNode::Hurry => {
-                let time_ms = self.timeouts.failure_ms();
-                let tell =
-                    |it: &WorkerProcess| Action::TellWorker(it.index, Directive::Hurry(time_ms));
-                actions
-                    .extend(self.workers.list().iter().map(tell).chain([Action::Hurry(time_ms)]));
-            }
+            ToNode::Hurry => {}
             ToNode::MayStop => actions.extend(self.leaving_since_ms.map(|_| Action::Stop)),
             ToNode::PrintsTaken(number) => self.prints.on_taken(number),
             ToNode::Controllers(addresses) => self.search.learn(&addresses, actions),

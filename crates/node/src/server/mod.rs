@@ -199,7 +199,6 @@ impl Server {
                 self.drivers.insert(job, Task::spawn(run));
             }
             Action::StopDriver(job) => drop(self.drivers.remove(&job)),
-            Action::Hurry(_) => {}
             Action::Stop => self.has_stopped = true,
         }
     }

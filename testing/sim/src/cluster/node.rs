@@ -176,8 +176,6 @@ impl World {
                 let driver = self.start_driver(&name, Some((pid, job)));
                 self.node(pid).drivers.insert(job, driver);
             }
-            // Simulated transfers have no throttle.
-            Action::Hurry(_) => self.count("a node lifts its throttles"),
             Action::Stop => self.later(pid, 0, move |world| world.stop_node(pid)),
             Action::StopDriver(job) => {
                 self.node(pid).drivers.remove(&job).into_iter().for_each(|driver| self.end(driver));
@@ -199,7 +197,6 @@ impl World {
         let Some(&worker) = self.node(pid).workers.get(&index) else { return };
         self.later(worker, 50, move |world| match order {
             Directive::Leader(address) => world.follow_leader(worker, &address),
-            Directive::Hurry(_) => {}
             Directive::Ping => world.run_on(pid, move |world| {
                 world.tell_node(pid, |logic| logic.on_worker_answer(index));
             }),

@@ -40,7 +40,6 @@ fn a_job_goes_on_after_losing_a_zone_or_every_preemptible_machine_for_good() {
         world.taken_by(&loss).into_iter().for_each(|host| world.scrap(host));
         let counts = conclude(world);
         assert!(counts.contains_key("a rollback to a checkpoint"));
-        assert!(!counts.contains_key("a node lifts its throttles"));
     }
 }
 
@@ -60,7 +59,6 @@ fn machines_that_get_notice_leave_with_no_rollback_and_take_nothing_with_them() 
         assert_spread(&world);
         let counts = conclude(world);
         assert!(!counts.contains_key("a rollback to a checkpoint"));
-        assert!(counts.contains_key("a node lifts its throttles"));
     }
 }
 
