@@ -26,6 +26,14 @@ fn save(
     write: &ShardWrite,
     mut answer: impl FnMut(Transfer) -> (u64, Delivery),
 ) -> (u64, Vec<Transfer>) {
+    save_by_the_clock(write, |transfer, _| answer(transfer))
+}
+
+/// The same, where `answer` is also told when the transfer begins.
+fn save_by_the_clock(
+    write: &ShardWrite,
+    mut answer: impl FnMut(Transfer, u64) -> (u64, Delivery),
+) -> (u64, Vec<Transfer>) {
     let mut router = Router::new(write, [1000; PIECES], 0);
     let (mut now_ms, mut running, mut stored) = (0, Vec::new(), Vec::new());
     while !router.is_over() {
@@ -35,7 +43,7 @@ fn save(
                 stored.iter().any(|it: &Transfer| (it.piece, it.to) == (transfer.piece, from))
             };
             assert!(transfer.from.is_none_or(is_held));
-            let (time_ms, outcome) = answer(transfer);
+            let (time_ms, outcome) = answer(transfer, now_ms);
             running.push((now_ms + time_ms, transfer, outcome));
         }
         now_ms = running
@@ -96,6 +104,24 @@ fn no_hung_store_delays_a_save_much_even_the_workers_own() {
             save(&order(9), |it| (if it.to == hung { 1 << 24 } else { 1000 }, Delivery::Stored));
         assert!(time_ms <= 2 * usual_ms, "{time_ms} ms against {usual_ms}, with store {hung}");
     }
+}
+
+#[test]
+fn a_stall_of_all_the_stores_has_few_pieces_written_twice() {
+    let mut extra = Vec::new();
+    for (machines, from_ms) in
+        [4, 7].into_iter().flat_map(|it| [1200, 1700, 2200].map(|ms| (it, ms)))
+    {
+        let mut begun = 0;
+        save_by_the_clock(&order(machines), |_, now_ms| {
+            begun += 1;
+            let stalled_ms = (from_ms + 20_000_u64).saturating_sub(now_ms.max(from_ms));
+            let time_ms = 900 + begun * 37 % 200;
+            (time_ms + if now_ms + time_ms > from_ms { stalled_ms } else { 0 }, Delivery::Stored)
+        });
+        extra.push(begun as usize - 3 * PIECES);
+    }
+    assert!(extra.iter().all(|&it| it <= PIECES / 2), "{extra:?}");
 }
 
 #[test]
