@@ -83,6 +83,11 @@ impl Controller {
         in_state.or_else(|| self.leader.as_ref()?.broken_invariant(&self.state))
     }
 
+    /// The iteration to which a live job would roll back, for tests.
+    pub fn rollback_iteration(&self, job: JobId) -> Option<stencil_model::Iteration> {
+        Some(self.state.live.get(&job)?.history.base.iteration)
+    }
+
     /// A job's events from this index on, as far as this controller has applied the log.
     pub fn events(&self, job: JobId, from: u64) -> Vec<Event> {
         self.state.job(job).map_or_else(Vec::new, |job| job.events.since(from))

@@ -73,6 +73,16 @@ fn most_unsaved(world: &mut World, ms: u64) -> u64 {
     (0..ms / TICK_MS).map(unsaved).max().unwrap()
 }
 
+/// The same, counting from the checkpoint that a rollback would use, which may be a provisional one.
+fn most_undone(world: &mut World, ms: u64) -> u64 {
+    let undone = |_| {
+        world.run(TICK_MS);
+        let base = world.controller.snapshot().live[&JobId(0)].history.base.iteration;
+        world.job("job").iteration.0 - base.0
+    };
+    (0..ms / TICK_MS).map(undone).max().unwrap()
+}
+
 fn is_held(world: &mut World) -> bool {
     world.job("job").checkpoint_policy.contains("the job is held back")
 }
@@ -451,71 +461,165 @@ fn only_a_leased_block_is_recalled() {
     assert_eq!(recalls(&world), 0);
 }
 
-#[test]
-fn a_job_goes_on_once_checkpoints_keep_failing() {
-    let (mut world, mut driver) = stalled(None);
-    world.run(2 * CAP_MS);
-    world.machines[1].is_full = true;
-    sync(&mut world);
-    assert!(most_unsaved(&mut world, 5 * CAP_MS) > CAP_ITERATIONS);
-    driver.listen(&mut world);
-    assert!(driver.has_heard("the disk is full") && !is_held(&mut world));
-}
+const THIRD_DISK_FAULTS: [&str; 4] = ["is full", "hangs", "hangs on reading", "is away"];
 
-#[test]
-fn a_hung_disk_that_nothing_can_replace_holds_the_job_for_less_than_a_minute() {
-    for hangs_on_reading in [false, true] {
-        let (mut world, mut driver) = stalled(None);
-        if hangs_on_reading {
-            world.machines[1].is_slow_to_read = true;
-            sync(&mut world);
-            while world.machines[1].verifications.is_empty() {
-                world.run(TICK_MS);
-            }
-            world.machines[1].unsynced = Some(Vec::new());
+fn break_third_disk(world: &mut World, fault: &str) {
+    if fault == "hangs on reading" {
+        world.machines[1].is_slow_to_read = true;
+        while world.machines[1].verifications.is_empty() {
+            world.run(TICK_MS);
         }
-        world.machines[1].is_hung = true;
-        assert!(most_unsaved(&mut world, 30_000) <= CAP_ITERATIONS);
-        assert!(most_unsaved(&mut world, 20_000) > CAP_ITERATIONS, "{hangs_on_reading}");
+    }
+    let (machine, hangs) = (&mut world.machines[1], fault.starts_with("hangs"));
+    (machine.is_full, machine.is_hung) = (fault == "is full", hangs);
+    (machine.is_up, machine.unsynced) = (fault != "is away", hangs.then(Vec::new));
+}
+
+fn mend_third_disk(world: &mut World) {
+    let machine = &mut world.machines[1];
+    (machine.is_full, machine.is_hung, machine.is_slow_to_read) = (false, false, false);
+    if !std::mem::replace(&mut machine.is_up, true) {
+        machine.conn = None;
+    }
+    machine.unsynced.get_or_insert_default();
+    world.run(TICK_MS);
+    sync(world);
+}
+
+#[test]
+fn a_job_with_no_third_disk_keeps_its_cap_and_is_never_held_for_a_minute() {
+    for (fault, fails_over) in
+        THIRD_DISK_FAULTS.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut world, mut driver) = saved();
+        driver.iterate(&mut world, 40 * CAP_ITERATIONS);
+        break_third_disk(&mut world, fault);
+        if fails_over {
+            world.run(TICK_MS);
+            world.fail_over();
+        }
+        assert!(most_undone(&mut world, 2 * CAP_MS) <= CAP_ITERATIONS, "{fault}");
+        for _ in 0..2 {
+            let before = world.job("job").iteration.0;
+            assert!(most_undone(&mut world, 50_000) <= CAP_ITERATIONS, "{fault}");
+            assert!(world.job("job").iteration.0 > before + CAP_ITERATIONS / 2, "{fault}");
+        }
+        let saved = world.job("job").checkpoint;
+        mend_third_disk(&mut world);
+        assert!(most_undone(&mut world, 4 * CAP_MS) <= CAP_ITERATIONS, "{fault}");
+        assert!(world.job("job").checkpoint > saved, "{fault}");
+    }
+}
+
+/// A provisional checkpoint would end its history, so the loss of two machines would strand it.
+#[test]
+fn a_job_that_has_never_saved_waits_for_a_third_disk_and_says_so() {
+    for (fault, fails_over) in
+        ["is full", "hangs"].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut world, mut driver) = stalled(None);
+        break_third_disk(&mut world, fault);
+        if fails_over {
+            world.run(TICK_MS);
+            world.fail_over();
+        }
+        assert!(most_unsaved(&mut world, 50_000) <= CAP_ITERATIONS, "{fault}");
         driver.listen(&mut world);
-        assert!(driver.has_heard("has stopped answering"));
-
-        // The cap returns with the disk.
-        (world.machines[1].is_hung, world.machines[1].is_slow_to_read) = (false, false);
-        sync(&mut world);
-        driver.iterate(&mut world, 10 * CAP_ITERATIONS);
-        world.run(3 * CAP_MS);
-        world.machines[1].unsynced = Some(Vec::new());
-        assert!(most_unsaved(&mut world, 2 * CAP_MS) <= CAP_ITERATIONS, "{hangs_on_reading}");
-        assert!(is_held(&mut world));
+        let cause = if fault == "is full" { "the disk is full" } else { "has stopped answering" };
+        assert!(fails_over || driver.has_heard(cause), "{fault}");
+        let Reply::Why(why) = world.ask(Request::Why("job".into())) else { panic!() };
+        assert!(why.contains("is held back") && why.contains("add a machine"), "{why}");
+        let held_at = world.job("job").iteration.0;
+        mend_third_disk(&mut world);
+        assert!(most_unsaved(&mut world, 4 * CAP_MS) <= CAP_ITERATIONS, "{fault}");
+        assert!(world.job("job").iteration.0 > held_at + CAP_ITERATIONS, "{fault}");
     }
 }
 
 #[test]
-fn a_new_leader_does_not_hold_a_job_that_cannot_save() {
-    for is_full in [false, true] {
-        let (mut world, _driver) = stalled(None);
-        sync(&mut world);
-        world.run(CAP_MS / 8);
-        (world.machines[1].is_full, world.machines[1].is_hung) = (is_full, !is_full);
-        world.machines[1].unsynced = (!is_full).then(Vec::new);
-        world.fail_over();
-        assert!(most_unsaved(&mut world, 50_000) > CAP_ITERATIONS, "{is_full}");
-    }
-}
-
-/// A provisional checkpoint would keep the cap, but the loss of its holders could strand the job.
-#[test]
-fn a_job_with_no_third_disk_says_that_it_passes_its_cap_and_outlives_the_other_two() {
-    for is_full in [false, true] {
+fn a_job_with_no_third_disk_outlives_the_other_two() {
+    for fault in ["is full", "is away"] {
         let (mut world, _driver) = saved();
-        (world.machines[1].is_full, world.machines[1].is_up) = (is_full, is_full);
-        assert!(most_unsaved(&mut world, 5 * CAP_MS) > 2 * CAP_ITERATIONS, "{is_full}");
-        assert!(format!("{:?}", world.events("job")).contains("beyond its cap"), "{is_full}");
-        assert!(!world.controller.snapshot().live[&JobId(0)].checkpoints.is_provisional());
+        break_third_disk(&mut world, fault);
+        assert!(most_unsaved(&mut world, 5 * CAP_MS) > 2 * CAP_ITERATIONS, "{fault}");
+        assert!(world.controller.snapshot().live[&JobId(0)].checkpoints.is_provisional());
         let saved = world.job("job").checkpoint.unwrap();
         world.machines.iter_mut().enumerate().for_each(|(index, it)| it.is_up = index == 1);
         world.run(60_000);
-        assert_eq!(world.rollbacks("job").last().map(|it| it.0), Some(saved.0), "{is_full}");
+        assert_eq!(world.rollbacks("job").last().map(|it| it.0), Some(saved.0), "{fault}");
     }
+}
+
+/// Runs until the third disk has a save to sync, and then for `ms`. Returns the blocks granted in that time.
+fn granted_during_a_save(world: &mut World, ms: u64) -> usize {
+    while world.machines[1].unsynced.as_ref().is_some_and(Vec::is_empty) {
+        world.run(TICK_MS);
+    }
+    world.sent.clear();
+    world.run(ms);
+    granted(world)
+}
+
+fn end_save(world: &mut World) -> u64 {
+    sync(world);
+    world.machines[1].unsynced = Some(Vec::new());
+    world.run(TICK_MS);
+    world.job("job").checkpoint.unwrap().0
+}
+
+#[test]
+fn no_block_is_granted_in_a_pause_and_a_new_leader_lets_the_job_run_its_whole_cap_after_it() {
+    let (mut world, _driver) = stalled(None);
+    assert!(granted_during_a_save(&mut world, CAP_MS) > 0);
+    end_save(&mut world);
+    granted_during_a_save(&mut world, CAP_MS);
+    let mut saved = end_save(&mut world);
+    for fails_over in ["never", "in the pause", "after it", "never"] {
+        if fails_over == "after it" {
+            world.fail_over();
+        }
+        assert_eq!(granted_during_a_save(&mut world, CAP_MS), 0, "{fails_over}");
+        if fails_over == "in the pause" {
+            world.fail_over();
+            assert_eq!(granted_during_a_save(&mut world, CAP_MS), 0);
+        }
+        assert!(world.controller.snapshot().live[&JobId(0)].is_paused_for_save());
+        let before = std::mem::replace(&mut saved, end_save(&mut world));
+        let stretch = saved - before;
+        assert!(
+            (CAP_ITERATIONS * 8 / 10..=CAP_ITERATIONS).contains(&stretch),
+            "{fails_over}: {stretch}"
+        );
+    }
+}
+
+#[test]
+fn a_new_leader_saves_as_soon_after_a_rollback_as_the_old_one_would() {
+    let mut world = World::new(3);
+    run_a_block_a_tick(&mut world);
+    let spec = JobSpec { checkpoint_every_ms: None, work_lost_max_ms: Some(60_000), ..spec("job") };
+    let mut driver = Driver::open(&mut world, spec, 6);
+    driver.iterate(&mut world, 20 * CAP_ITERATIONS);
+    world.run(5_000);
+    world.kill_worker(2, Vec::new());
+    world.run(2_000);
+    assert_eq!(world.rollbacks("job").len(), 1);
+    world.fail_over();
+    world.run(10_000);
+    assert!(world.job("job").checkpoint.is_some());
+}
+
+#[test]
+fn a_save_does_not_time_out_while_its_bytes_arrive() {
+    let (mut world, _driver) = stalled(None);
+    granted_during_a_save(&mut world, 0);
+    let pack = world.machines[1].unsynced.as_ref().unwrap()[0];
+    let has_failed = |world: &mut World| format!("{:?}", world.events("job")).contains("in time");
+    for _ in 0..100 {
+        world.node_says(1, stencil_protocol::node::FromNode::Arriving(pack));
+        world.run(500);
+    }
+    assert!(!has_failed(&mut world));
+    world.run(25_000);
+    assert!(has_failed(&mut world));
 }

@@ -22,11 +22,12 @@ pub(super) struct Work {
     /// What `busy` was when each iteration's first task ended, and its last.
     iterations: BTreeMap<Iteration, (Micros, Micros)>,
     saved: Iteration,
+    /// Where a rollback would take it, which may be a provisional checkpoint.
+    restored: Iteration,
     /// The latest commit, and whether it has yet to be judged.
     committed: Iteration,
     is_commit_new: bool,
-    /// Whether the user has been told of a failure before the first checkpoint, of a lost record, or that
-    /// the cap has lapsed.
+    /// Whether the user has been told of a failure before the first checkpoint, or of a lost record.
     is_excused: bool,
 }
 
@@ -56,9 +57,7 @@ impl Work {
                 (self.saved, self.is_excused) = (event.iteration, false);
             }
             EventKind::CheckpointFailed { ref reason, .. } => {
-                self.is_excused |= self.saved == Iteration(0)
-                    || reason.contains("job's record")
-                    || reason.contains("beyond its cap");
+                self.is_excused |= self.saved == Iteration(0) || reason.contains("job's record");
             }
             EventKind::Resumed { attempt, .. } => {
                 let Self { saved, committed, is_excused, .. } = *self;
@@ -74,7 +73,7 @@ impl Work {
 
     /// The time that went into the whole iterations between the checkpoint and `end`.
     fn unsaved_before(&self, end: Iteration) -> Option<Micros> {
-        let first = self.saved.next();
+        let first = self.restored.next();
         let mut between = self.iterations.range(first..end.max(first)).map(|(_, times)| *times);
         let (began, first_ended) = between.next().filter(|_| !self.is_excused)?;
         Some(between.next_back().map_or(first_ended, |last| last.1).saturating_sub(began))
@@ -85,6 +84,7 @@ impl World {
     /// Call it after each entry of the log.
     pub(super) fn audit_cap(&mut self, id: JobId) {
         let work = &mut self.audit.jobs[id].work;
+        work.restored = self.audit.observer.rollback_iteration(id).unwrap_or(work.restored);
         let (end, is_new) = (work.committed, std::mem::take(&mut work.is_commit_new));
         if is_new && let Some((cap_ms, unsaved_ms)) = self.excess(id, end) {
             self.complain(format!("job {id} passed its cap of {cap_ms} ms, with {unsaved_ms}"));

@@ -130,9 +130,9 @@ fn saved_capped_job(seed: u64) -> World {
     world
 }
 
-/// The audit excuses a cap that is said to lapse, so this checks that one does only with no third disk.
+/// The audit counts from a provisional checkpoint too, so this checks that those need a lack of disks.
 #[test]
-fn a_cap_lapses_only_without_a_third_disk_and_the_job_goes_on_either_way() {
+fn a_cap_rests_on_two_disks_only_without_a_third_and_the_job_goes_on_either_way() {
     let faults: [fn(&mut World, Host); 2] =
         [|it, host| it.limit_disk(host, Some(0)), World::power_off];
     for (seed, fault) in (0..4).flat_map(|seed| faults.map(|it| (seed, it))) {
@@ -144,8 +144,9 @@ fn a_cap_lapses_only_without_a_third_disk_and_the_job_goes_on_either_way() {
             world.run_for(50 * SECOND);
             assert!(world.status().jobs[0].iteration > before, "seed {seed}: the job stood");
         }
-        let has_lapsed = format!("{:?}", world.events(JOB)).contains("beyond its cap");
-        assert_eq!(has_lapsed, hosts.len() == 3, "seed {seed}");
+        let job = world.status().jobs.remove(0);
+        let is_far_beyond_saved = job.iteration.0 > job.checkpoint.unwrap().0 + 100;
+        assert_eq!(is_far_beyond_saved, hosts.len() == 3, "seed {seed}");
         conclude(world);
     }
 }

@@ -1,6 +1,6 @@
 //! Notices when a job's checkpoints cannot be saved, and says what waits for them meanwhile.
 
-use stencil_checkpoint::{COPIES, Inventory, Schedule, binding_cap_ms};
+use stencil_checkpoint::{COPIES, Inventory, Schedule};
 
 use super::Checkpointer;
 use crate::State;
@@ -12,7 +12,6 @@ const TOO_FEW_MACHINES: &str = "no checkpoint can be saved, since fewer than thr
     and not drained; a failure would undo all work since the last one, or since the start";
 const TOO_FEW_DISKS: &str = "no checkpoint can be saved, since a disk has stopped answering and no \
     other can take its place; a failure would undo all work since the last one, or since the start";
-const CAP_LAPSES: &str = "; the job goes on beyond its cap on lost work until it can save";
 
 impl Checkpointer {
     /// Whether a checkpoint can be expected, even if nothing more is committed.
@@ -20,22 +19,15 @@ impl Checkpointer {
         !self.lacks_stores() && !self.is_leaving_cut_off(state, job)
     }
 
-    /// Whether the job may be held for a checkpoint. A cap that its user set lapses only once that is said.
-    pub fn does_cap_apply(&self, state: &State, job: &Job) -> bool {
-        match job.spec.is_cap_firm {
-            true => self.has_firm_cap(job) && !self.has_cap_lapsed,
-            false => self.can_save(state, job),
-        }
-    }
-
-    /// A job that began on too few machines has never had a checkpoint to be held for. One whose
+    /// Whether the job may be held for a checkpoint. A cap that nobody asked for lapses while none can be
+    /// saved. A job that began on too few machines has never had a checkpoint to be held for. One whose
     /// record is lost may never have another, and can only finish.
-    fn has_firm_cap(&self, job: &Job) -> bool {
+    pub fn does_cap_apply(&self, state: &State, job: &Job) -> bool {
+        if !job.spec.is_cap_firm {
+            return self.can_save(state, job);
+        }
         let is_beyond_saving = job.checkpoints.lost_pages.is_some() && self.lacks_stores();
-        job.spec.is_cap_firm
-            && binding_cap_ms(&job.spec).is_some()
-            && (job.checkpoints.has_replicated() || !self.has_too_few_machines)
-            && !is_beyond_saving
+        (job.checkpoints.has_replicated() || !self.has_too_few_machines) && !is_beyond_saving
     }
 
     /// Whether the driver must wait for a checkpoint to shorten the history. A job that has never
@@ -46,9 +38,15 @@ impl Checkpointer {
             && (job.checkpoints.has_replicated() || !is_hopeless)
     }
 
-    /// Whether the driver waits for that, and only a provisional checkpoint can be expected.
+    /// Whether the job waits for a checkpoint, and only a provisional one can be expected. Its cap is worth
+    /// one only if it could go back to the saved one too (`journal/bugs/leader-20-cap-while-nothing-is-saved.md`).
     pub fn is_stuck_on_history(&self, job: &Job) -> bool {
-        job.history_bytes() > HISTORY_BYTES_MAX && self.lacks_stores()
+        let (saved, ledger) = (&job.checkpoints, job.files.ledger());
+        let keeps_cap = || {
+            (self.is_held && job.spec.is_cap_firm && saved.has_replicated())
+                && (saved.is_provisional() || ledger.can_repeat_from(job.history.base.record))
+        };
+        self.lacks_stores() && (job.history_bytes() > HISTORY_BYTES_MAX || keeps_cap())
     }
 
     /// Says why the job's work is not being saved, or its driver is held back.
@@ -81,20 +79,6 @@ impl Checkpointer {
         let are_few = inventory.lacks_answering_disks(now.ms);
         if !std::mem::replace(&mut self.has_too_few_disks, are_few) && are_few {
             out.propose_for_job(job, JobOp::NotSaved(None, TOO_FEW_DISKS.into()));
-        }
-        self.check_cap(job, out);
-    }
-
-    /// Lets the cap lapse, after saying so, once no checkpoint can be expected. A provisional one could
-    /// keep it, but also strand the job (`journal/bugs/leader-20-cap-while-nothing-is-saved.md`).
-    fn check_cap(&mut self, job: &Job, out: &mut Output) {
-        let why = job.checkpoints.not_saved.as_deref();
-        let why = why.filter(|_| self.has_firm_cap(job) && self.lacks_stores());
-        if !std::mem::replace(&mut self.has_cap_lapsed, why.is_some())
-            && let Some(why) = why
-        {
-            let reason = format!("{}{CAP_LAPSES}", why.trim_end_matches(CAP_LAPSES));
-            out.propose_for_job(job, JobOp::NotSaved(None, reason));
         }
     }
 

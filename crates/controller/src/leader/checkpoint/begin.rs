@@ -95,6 +95,7 @@ impl Checkpointer {
         notices: &mut Notices,
         now_ms: u64,
     ) {
+        self.is_held = cap.is_holding();
         if let Some(schedule) = &mut self.schedule
             && now_ms >= self.next_observation_ms
         {

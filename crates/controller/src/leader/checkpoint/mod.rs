@@ -37,8 +37,8 @@ pub(super) struct Checkpointer {
     proof: Proof,
     has_too_few_machines: bool,
     has_too_few_disks: bool,
-    /// No checkpoint can be expected that would keep the user's cap, and the log has been told.
-    has_cap_lapsed: bool,
+    /// Whether its cap held the job back, when that was last observed.
+    is_held: bool,
     /// Whether the latest checkpoint began because input files may change.
     is_for_files: bool,
     /// Since when the pending checkpoint has lacked only third copies, while the driver waits for it.
@@ -85,7 +85,6 @@ impl Checkpointer {
         if std::mem::replace(&mut self.saved, job.checkpoints.manifest.saved()) < self.saved {
             schedule.on_saved(now_ms, job.has_paused_for(self.saved));
             self.cut_off.clear();
-            self.has_cap_lapsed &= job.checkpoints.is_provisional();
         }
     }
 
