@@ -215,8 +215,6 @@ pub enum ToNode {
     Controllers(Vec<String>),
     /// It has what was printed up to this number, so the next session need not.
     PrintsTaken(u64),
-    /// A machine is being drained, so send saves and repairs at full speed for a while.
-    Hurry,
     /// The machines that stay have taken over all that they can from this leaving one.
     MayStop,
 }

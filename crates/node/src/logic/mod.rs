@@ -235,7 +235,6 @@ impl Node {
             // Only the leader of the highest term seen gives orders.
             _ if !from_leader => {}
             ToNode::Heartbeat(extra) => (self.led_ms, self.search.extra_ms) = (now, extra.into()),
-            ToNode::Hurry => {}
             ToNode::MayStop => actions.extend(self.leaving_since_ms.map(|_| Action::Stop)),
             ToNode::PrintsTaken(number) => self.prints.on_taken(number),
             ToNode::Controllers(addresses) => self.search.learn(&addresses, actions),

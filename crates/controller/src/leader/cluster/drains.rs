@@ -53,8 +53,8 @@ pub fn newly_leaving(view: View) -> Option<BTreeSet<MachineName>> {
 }
 
 impl Drains {
-    /// Has the jobs save that cannot move off leaving machines, lifts the throttles while a drain is
-    /// under way, and dismisses the leaving nodes that can do no more. Call it at each heartbeat.
+    /// Has the jobs save that cannot move off leaving machines, and dismisses the leaving nodes that
+    /// can do no more. Call it at each heartbeat.
     pub fn review(&mut self, view: View, out: &mut Output) {
         let View { state, registry, jobs, .. } = view;
         let drained = state.drained().filter(|it| registry.node_conn(it).is_some());
@@ -73,16 +73,9 @@ impl Drains {
             let reason = "it cannot do without a machine that is stopping".into();
             self.requeue = out.propose_for_job(job, JobOp::Requeue { reason });
         }
-        let is_under_way = |it: &&MachineName| {
-            matches!(self.state_of(view, it), DrainState::Working | DrainState::Copying)
-        };
         let leaving = registry.leaving().filter(|it| state.is_drained(it));
-        let (done, busy): (Vec<_>, Vec<_>) =
-            leaving.partition(|it| self.may_stop(view, it, &stuck));
-        registry.tell_nodes(out, done.into_iter().map(|it| (it.clone(), ToNode::MayStop)));
-        if !busy.is_empty() || drained.iter().any(is_under_way) {
-            registry.node_conns().for_each(|conn| out.tell_node(conn, ToNode::Hurry));
-        }
+        let done = leaving.filter(|it| self.may_stop(view, it, &stuck));
+        registry.tell_nodes(out, done.map(|it| (it.clone(), ToNode::MayStop)));
     }
 
     /// What keeps a drained machine from being removed.
