@@ -154,8 +154,8 @@ struct Pending {
     waited_from_ms: u64,
     /// Whether the job pauses for it, unless another leader began it, and so it cannot be timed.
     is_paused: Option<bool>,
-    /// How long the workers would take to reach it.
-    lag_ms: u64,
+    /// When the last worker came to its order.
+    reached_ms: u64,
     /// How long the job has been held back since it began.
     held_ms: u64,
 }
@@ -264,10 +264,10 @@ impl Schedule {
     }
 
     /// Notes that some worker has yet to reach the pending checkpoint's order. A kernel may run
-    /// for hours, so that wait uses up at most half of the timeout, and the rest of it is forgotten.
+    /// for hours, so that wait uses up at most half of the timeout, and says nothing of what saves take.
     pub fn on_unreached(&mut self, now_ms: u64) {
         self.on_progress(now_ms);
-        self.pending.iter_mut().for_each(|it| it.began_ms = it.waited_from_ms);
+        self.pending.iter_mut().for_each(|it| it.reached_ms = now_ms);
     }
 
     /// Notes that the pending checkpoint is getting on, which leaves it at least half of its timeout.
@@ -284,14 +284,15 @@ impl Schedule {
     /// Notes that the log has a new saved checkpoint. `was_paused` says that no work followed it meanwhile.
     pub fn on_saved(&mut self, now_ms: u64, was_paused: bool) {
         (self.misses, self.rollbacks_unsaved) = (0, 0);
-        let Some(Pending { began_ms, is_paused, lag_ms, held_ms, .. }) = self.pending.take() else {
+        let Some(Pending { began_ms, reached_ms, is_paused, held_ms, .. }) = self.pending.take()
+        else {
             return;
         };
         let took_ms = now_ms.saturating_sub(began_ms);
         let cost_ms = self.meter.sample(took_ms).filter(|_| is_paused == Some(false));
         if let Some(is_paused) = is_paused {
             let (duration_ms, bytes) =
-                (took_ms.saturating_sub(lag_ms), self.load.machine_bytes_max);
+                (now_ms.saturating_sub(reached_ms), self.load.machine_bytes_max);
             self.timings.record(SaveTiming { is_paused, duration_ms, bytes, cost_ms });
         }
         // Time for which the job was held back is no part of the interval.
@@ -355,8 +356,7 @@ impl Schedule {
     }
 
     fn new_pending(&self, began_ms: u64, is_paused: Option<bool>) -> Pending {
-        let lag_ms = self.load.lag_ms;
-        Pending { began_ms, waited_from_ms: began_ms, is_paused, lag_ms, held_ms: 0 }
+        Pending { began_ms, waited_from_ms: began_ms, reached_ms: began_ms, is_paused, held_ms: 0 }
     }
 
     fn count_rollback(&mut self, at_ms: i128, is_unsaved: bool) {

@@ -72,6 +72,7 @@ fn run(schedule: &mut Schedule, mut load: Load, save_ms: u64, slowed: bool) -> (
             // Every third takes 30% longer.
             let takes_ms = save_ms + load.lag_ms;
             schedule.begin(now_ms, false);
+            schedule.on_unreached(now_ms + load.lag_ms);
             pending = Some((now_ms, now_ms + takes_ms * if count % 3 == 2 { 13 } else { 10 } / 10));
         }
     }
@@ -243,6 +244,7 @@ fn saves(
         let ran_ms = now_ms - ended_ms + 400;
         assert!(ran_ms > cap_ms / 40, "save {} follows the last at once", kinds.len());
         assert!(!(is_paused && kinds.ends_with('P')) || ran_ms > cap_ms * 19 / 20, "{kinds}");
+        schedule.on_unreached(now_ms + 400);
         let (began_ms, room_ms) = (now_ms, cap_ms.saturating_sub(unsaved_ms));
         let (took_ms, running_ms, pace) =
             if is_paused { (paused_ms, 400, 100) } else { (beside_ms, room_ms, pace) };
@@ -303,6 +305,15 @@ fn the_choice_follows_the_machines_when_they_change() {
     let (kinds, _) = saves(60_000, 800 << 20, false, 50, save);
     assert!(kinds[..10] == "b".repeat(10) && kinds[40..] == "b".repeat(10), "{kinds}");
     assert!(kinds[10..20].matches('P').count() >= 6, "{kinds}");
+}
+
+#[test]
+fn the_wait_behind_a_long_kernel_is_not_taken_for_a_slow_save() {
+    let mut schedule = new(&spec(None, 4_000), 0);
+    assert!(!schedule.begin(3_000, true));
+    schedule.on_unreached(50_000);
+    schedule.on_saved(50_100, false);
+    assert!(!schedule.begin(53_000, true));
 }
 
 #[test]
