@@ -137,7 +137,7 @@ So a case that a file says remains may have ended, and a script that it names in
 | untested link | [A machine stayed out while the other end of its link hardly ran](untested-link.md) |
 | leader 15 | [A capped job that slowed down stalled, and lost far more than its cap](leader-15-capped-job-slows-down.md) |
 | leader 19 | [A link that kept failing briefly slowed a job for good](leader-19-link-keeps-stalling.md) |
-| leader 20 | [A capped job goes past its cap while no checkpoint can be saved (open)](leader-20-cap-while-nothing-is-saved.md) |
+| leader 20 | [A capped job goes past its cap while no checkpoint can be saved](leader-20-cap-while-nothing-is-saved.md) |
 | leader 21 | [An edit copied the whole structure while a planner or a snapshot shared it](leader-21-edit-copies-the-structure.md) |
 | leader 22 | [A patch cost in proportion to the shares that it touched](leader-22-patch-walks-whole-shares.md) |
 | log 1, saved 14, driver 19 | [A resume from another export was accepted and ignored](log-1-named-export-ignored.md) |

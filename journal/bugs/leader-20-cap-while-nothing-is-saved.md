@@ -13,7 +13,13 @@ But a provisional checkpoint ends the history of a job that has never saved, and
 So only jobs that had saved, and whose tasks had changed no file, took them. An independent tester (a model) stranded such a job all the same, in two runs of two: its tasks wrote their first file after the provisional checkpoint.
 To overlook those later writes would not be enough. By reading, a file that the driver first writes for its tasks does the same, and so does a log that a task later reads. The fix was taken out.
 
-**Now.** The cap lapses as it first did, since the work can be recomputed, and the job says that it goes on beyond its cap. **So the bug is open.**
+For a time the cap lapsed again, and the job said so. That was a weaker promise than commit 82057b98 had made.
 
-**Test.** `leader/cap_is_dropped_when_saves_fail`, in `testing/known_issues`, is expected to fail. The last four tests in `controller/src/tests/cap.rs` check the progress, and that the job outlives the other two disks.
-The simulator's audit excuses any lapse that the leader announces, so `sim/tests/sim/caps.rs` checks that there is none beside a third sound disk. Under random faults, nothing checks that a lapse was due.
+**Now.** A cap that the user set does not lapse. With no third disk, a job that is held back takes a provisional checkpoint on two, if it has saved and could repeat all its work since. Any other job waits, as in the first fix, and says why.
+A job that already rests on a provisional checkpoint goes on taking them, since waiting would make it no safer.
+
+**The price** is the case that ended the second fix. If a job's files first change after its provisional checkpoint, and both holders are then lost, it waits for one, or must be exported and resumed. Its saved checkpoint is kept.
+We accept that, since it takes three faults and loses nothing that was called saved. With the first fix that job would have stood still since the first fault, and with a lapse one more fault undoes any amount of work.
+
+**Test.** `a_job_with_no_third_disk_*` and `a_job_that_has_never_saved_*`, in `controller/src/tests/cap.rs`, and `leader/cap_is_dropped_when_saves_fail` in `testing/known_issues`.
+The simulator's audit no longer excuses a lapse. It counts from the checkpoint that a rollback would use, so `sim/tests/sim/caps.rs` checks that this is the saved one while a third disk is sound.

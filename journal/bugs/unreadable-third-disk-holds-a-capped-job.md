@@ -2,7 +2,7 @@
 
 **Found by** a new scenario of the simulator, written after a second reader (a model) had asked whether each lapse of the cap is due. It is open, and has not been run on real processes.
 
-**How it shows.** One of three disks takes writes, and fails every read. A capped job stands for 90 s before its cap lapses. Nothing is lost.
+**How it shows.** One of three disks takes writes, and fails every read. A capped job stands for 90 s before it can go on. Nothing is lost.
 
 **Cause.** That disk answers every question at once, so it never counts as hung, and it refuses no pack of a worker's. Each checkpoint can only time out, and two must do so before the job goes on.
 

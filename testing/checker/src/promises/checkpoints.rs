@@ -69,8 +69,11 @@ fn check_resumes<'a>(
                 });
                 saved = iteration;
             }
-            EventKind::Resumed { attempt, .. } => {
-                verdict.require(Checkpoints, iteration == saved, || {
+            EventKind::Resumed { attempt, ref reason } => {
+                // Such a checkpoint has no event, since it is not on three machines.
+                let is_later =
+                    iteration > saved && reason.contains("from a provisional checkpoint");
+                verdict.require(Checkpoints, iteration == saved || is_later, || {
                     format!("`{job}` resumed from iteration {iteration}, but had saved {saved}")
                 });
                 let ran = facts.iter().filter_map(|fact| match fact {
@@ -78,7 +81,7 @@ fn check_resumes<'a>(
                     _ => None,
                 });
                 if let Some(ran) = ran.min() {
-                    verdict.require(Checkpoints, ran >= saved, || {
+                    verdict.require(Checkpoints, ran >= saved.max(iteration), || {
                         format!("attempt {attempt} of `{job}` ran iteration {ran}, but {saved} was saved")
                     });
                 }

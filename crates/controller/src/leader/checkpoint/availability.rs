@@ -40,7 +40,7 @@ impl Checkpointer {
 
     /// Whether the job waits for a checkpoint, and only a provisional one can be expected. Its cap is worth
     /// one only if it could go back to the saved one too (`journal/bugs/leader-20-cap-while-nothing-is-saved.md`).
-    pub fn is_stuck_on_history(&self, job: &Job) -> bool {
+    pub fn needs_provisional(&self, job: &Job) -> bool {
         let (saved, ledger) = (&job.checkpoints, job.files.ledger());
         let keeps_cap = || {
             (self.is_held && job.spec.is_cap_firm && saved.has_replicated())

@@ -41,7 +41,7 @@ impl Checkpointer {
         let has_news = job.run.sequenced != job.history.base
             || demand.is_saved_lost
             || job.checkpoints.is_provisional();
-        let (is_stuck, may_pause) = (self.is_stuck_on_history(job), !self.lacks_stores());
+        let (is_stuck, may_pause) = (self.needs_provisional(job), !self.lacks_stores());
         let Some(schedule) = &mut self.schedule else { return };
         let deferred = job.run.deferral.position();
         deferred.inspect(|_| schedule.on_unreached(now.ms));

@@ -95,7 +95,7 @@ impl Checkpointer {
         };
         // A long record may take longer to read than any timeout.
         if self.proof.take_progress() && safety.is_none() {
-            schedule.on_unreached(now.ms);
+            schedule.on_progress(now.ms);
         }
         // An export cannot wait, since the job's allocation may be about to end.
         if inventory.is_receiving(job.id, pending.id) && !job.export_needs_checkpoint() {
@@ -110,7 +110,7 @@ impl Checkpointer {
     /// Whether the pending checkpoint could become a provisional one, but for its second copies.
     pub fn lacks_second_copies(&self, job: &Job, demand: Demand, inventory: &Inventory) -> bool {
         let is_provisional = job.checkpoints.pending.as_ref().is_some_and(|it| it.is_provisional);
-        (is_provisional || self.is_stuck_on_history(job))
+        (is_provisional || self.needs_provisional(job))
             && !may_rest_on_one_machine(job, demand)
             && !inventory.has_second_copies(&job.checkpoints.manifest)
     }

@@ -228,7 +228,7 @@ impl Leader {
             && !self.requests.is_proposing_drain(out)
             && !checkpoints.lacks_second_copies(job, demand, inventory);
         let mut evidence = checkpoints.poll(job, may_save, inventory, registry, now, out);
-        let is_awaited = demand.is_for_files || checkpoints.is_stuck_on_history(job);
+        let is_awaited = demand.is_for_files || checkpoints.needs_provisional(job);
         if may_save && evidence == Ok(None) && is_awaited {
             evidence = Ok(checkpoints.settle_for_fewer(job, inventory, now));
         }
