@@ -6,7 +6,7 @@ use stencil_protocol::client::{FromDriver, Refusal, Reply, Request};
 use stencil_protocol::node::{FromNode, ToNode};
 use stencil_protocol::status::{Event, Process};
 use stencil_protocol::worker::{FromWorker, ToWorker};
-use stencil_protocol::{Incarnation, JobId, Term, Timeouts};
+use stencil_protocol::{CheckpointId, Incarnation, JobId, Term, Timeouts};
 
 use crate::decisions::DecisionLog;
 use crate::leader::{self, Leader};
@@ -83,9 +83,9 @@ impl Controller {
         in_state.or_else(|| self.leader.as_ref()?.broken_invariant(&self.state))
     }
 
-    /// The iteration to which a live job would roll back, for tests.
-    pub fn rollback_iteration(&self, job: JobId) -> Option<stencil_model::Iteration> {
-        Some(self.state.live.get(&job)?.history.base.iteration)
+    /// The checkpoint to which a job would roll back, be it only provisional, for tests.
+    pub fn rollback_target(&self, job: JobId) -> Option<(CheckpointId, stencil_model::Iteration)> {
+        self.state.job(job)?.checkpoints.saved.as_ref().map(|it| (it.id, it.mark.iteration))
     }
 
     /// A job's events from this index on, as far as this controller has applied the log.

@@ -10,12 +10,14 @@ use stencil_protocol::client::JobSpec;
 
 use self::cost::CostMeter;
 use self::failures::Failures;
+use self::timings::SaveTiming;
 pub use self::timings::SaveTimings;
-use self::timings::{SAVE_FIXED_MS, SaveTiming};
 
 /// The least that a checkpoint is taken to cost: this, and this much of one core for each GiB.
 const COST_FIXED_MS: f64 = 50.0;
 const COST_CORE_MS_PER_GIB: f64 = 4_000.0;
+/// The first save may take this long, besides the time for its bytes.
+const SAVE_FIXED_MS: u64 = 1_000;
 /// Until it is measured, a save beside the job is taken to cost this share of its duration.
 const COST_GUESS_SHARE: f64 = 0.25;
 /// A save that took over this many times what its bytes should have was waiting for something else.
@@ -420,7 +422,8 @@ impl Schedule {
 
     /// The longest interval at which saves beside the job keep a cap, or else follow each other.
     fn longest_ms(&self, cap_ms: u64) -> u64 {
-        let beside_ms = self.timings.beside_ms(&self.load) + self.load.lag_ms;
+        let fixed_ms = if self.timings.is_empty() { SAVE_FIXED_MS } else { 0 };
+        let beside_ms = self.timings.beside_ms(&self.load) + self.load.lag_ms + fixed_ms;
         let share = |it| (it * beside_ms as f64) as u64;
         let margin_ms = (cap_ms / 12).clamp(share(MARGIN_SHARES.0), share(MARGIN_SHARES.1));
         let room_ms = usable_ms(cap_ms).saturating_sub(beside_ms + margin_ms);

@@ -8,8 +8,6 @@ use stencil_protocol::ASSUMED_BYTES_PER_MS;
 
 use super::Load;
 
-/// The first save is expected to take this long, besides the time for its bytes.
-pub(super) const SAVE_FIXED_MS: u64 = 1_000;
 /// A save takes this many times as long beside a running job as in a pause, at the least and at the most.
 const SLOWDOWN: (f64, f64) = (1.3, 2.0);
 /// No measurement outlasts this many saves of the other kind.
@@ -67,7 +65,7 @@ impl SaveTimings {
     /// How long the job would stand still for its next save.
     pub(super) fn paused_ms(&self, load: &Load) -> u64 {
         let hope = || Some((self.forecast_ms(false, load)? as f64 / SLOWDOWN.1) as u64);
-        let guess = SAVE_FIXED_MS + load.machine_bytes_max / ASSUMED_BYTES_PER_MS;
+        let guess = load.machine_bytes_max / ASSUMED_BYTES_PER_MS;
         self.forecast_ms(true, load).or_else(hope).unwrap_or(guess)
     }
 

@@ -57,7 +57,7 @@ fn check_resumes<'a>(
     facts: &[&JobFact],
     verdict: &mut Verdict,
 ) {
-    let mut saved = Iteration(0);
+    let (mut saved, mut is_failing) = (Iteration(0), false);
     for &Event { iteration, ref kind, .. } in events {
         match *kind {
             EventKind::CheckpointSaved { machines_min, .. } => {
@@ -67,12 +67,12 @@ fn check_resumes<'a>(
                 verdict.require(Checkpoints, iteration >= saved, || {
                     format!("`{job}` saved iteration {iteration} after iteration {saved}")
                 });
-                saved = iteration;
+                (saved, is_failing) = (iteration, false);
             }
-            EventKind::Resumed { attempt, ref reason } => {
-                // Such a checkpoint has no event, since it is not on three machines.
-                let is_later =
-                    iteration > saved && reason.contains("from a provisional checkpoint");
+            EventKind::CheckpointFailed { .. } => is_failing = true,
+            EventKind::Resumed { attempt, .. } => {
+                // A job that has said it cannot save may have a provisional checkpoint, which has no event.
+                let is_later = is_failing && iteration > saved;
                 verdict.require(Checkpoints, iteration == saved || is_later, || {
                     format!("`{job}` resumed from iteration {iteration}, but had saved {saved}")
                 });

@@ -84,7 +84,10 @@ impl World {
     /// Call it after each entry of the log.
     pub(super) fn audit_cap(&mut self, id: JobId) {
         let work = &mut self.audit.jobs[id].work;
-        work.restored = self.audit.observer.rollback_iteration(id).unwrap_or(work.restored);
+        if let Some((checkpoint, iteration)) = self.audit.observer.rollback_target(id) {
+            work.restored = iteration;
+            self.audit.packs.note_base(id, checkpoint);
+        }
         let (end, is_new) = (work.committed, std::mem::take(&mut work.is_commit_new));
         if is_new && let Some((cap_ms, unsaved_ms)) = self.excess(id, end) {
             self.complain(format!("job {id} passed its cap of {cap_ms} ms, with {unsaved_ms}"));

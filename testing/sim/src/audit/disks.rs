@@ -16,19 +16,30 @@ pub(super) struct Packs {
     written: BTreeMap<PackId, BTreeSet<FieldId>>,
     /// For each field, the newest acknowledged checkpoint that wrote it.
     saved: BTreeMap<(JobId, FieldId), CheckpointId>,
+    /// The checkpoints that jobs have rolled back to, or would have, since they last saved. The next may
+    /// inherit from a provisional one.
+    bases: BTreeSet<(JobId, CheckpointId)>,
     /// The machines on which a fault destroyed a sound copy.
     destroyed: BTreeMap<PackId, BTreeSet<MachineName>>,
 }
 
 impl Packs {
     pub fn acknowledge(&mut self, job: JobId, checkpoint: CheckpointId, left_out: &[FieldId]) {
+        self.bases.insert((job, checkpoint));
+        let sources = BTreeSet::from_iter(self.bases.extract_if(.., |it| it.0 == job));
+        for (pack, fields) in &self.written {
+            if sources.contains(&(pack.job, pack.checkpoint)) {
+                self.saved.extend(fields.iter().map(|&field| ((job, field), pack.checkpoint)));
+            }
+        }
         // The caller checks against the driver's script that these are dead.
         self.saved.retain(|(of, field), _| *of != job || !left_out.contains(field));
-        let own = self
-            .written
-            .iter()
-            .filter(|(pack, _)| (pack.job, pack.checkpoint) == (job, checkpoint));
-        self.saved.extend(own.flat_map(|it| it.1).map(|&field| ((job, field), checkpoint)));
+    }
+
+    /// Notes the checkpoint to which a job would now roll back. Any later ones have been abandoned.
+    pub fn note_base(&mut self, job: JobId, checkpoint: CheckpointId) {
+        self.bases.retain(|it| it.0 != job || it.1 <= checkpoint);
+        self.bases.insert((job, checkpoint));
     }
 
     fn is_saved(&self, pack: &PackId) -> bool {
