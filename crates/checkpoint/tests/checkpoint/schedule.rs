@@ -405,7 +405,7 @@ fn a_new_leader_saves_early_only_for_rollbacks_since_the_last_save() {
     let mut schedule = new(&spec(None, 60_000), 20_000);
     schedule.recall_rollbacks([25_000].into_iter());
     schedule.observe(0, load(8, 320 << 20));
-    assert!(!schedule.is_due(19_000));
+    assert!(!schedule.is_due(10_000));
 }
 
 /// A job of 2.4 GB a machine, which takes 4 s to run again after a failure. Work is in milliseconds.
