@@ -272,3 +272,14 @@ fn a_suspension_is_not_taken_for_a_failure() {
     assert_eq!(state.named("job").unwrap().events.rollback_times_ms().count(), 0);
     driver.finish(&mut world);
 }
+
+#[test]
+fn a_submitted_job_that_never_opens_keeps_no_workers_idle() {
+    let mut world = World::new(4);
+    let program = node::Driver { files: Vec::new(), command: vec!["driver".into()] };
+    world.order(|key| Request::Submit { key, spec: spec("late"), driver: program }).unwrap();
+    let mut driver = Driver::open(&mut world, spec("job"), 2);
+    assert_eq!(world.job("job").workers.len(), 2);
+    driver.run(&mut world, 3000);
+    assert_eq!(world.job("job").workers.len(), 4);
+}

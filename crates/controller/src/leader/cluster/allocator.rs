@@ -111,12 +111,12 @@ fn queued(state: &State) -> impl Iterator<Item = &Job> {
 }
 
 /// An equal share, among the jobs of its priority that named no number, of the `total` of workers
-/// less those that other jobs would keep. A job whose submitted driver is starting counts too.
+/// less those that other jobs would keep. For a queued job, the other queued ones count too,
+/// even while their submitted drivers are starting.
 fn fair_share(state: &State, job: &Job, total: usize) -> f64 {
-    let is_active = |it: &&Job| {
-        it.phase != Phase::Suspended && (it.drivers.key.is_some() || it.drivers.submitted.is_some())
-    };
-    let others = state.live.values().filter(is_active).filter(|it| it.id != job.id);
+    let has_driver = |it: &Job| it.drivers.key.is_some() || it.drivers.submitted.is_some();
+    let counts = |it: &&Job| it.is_running() || (it.phase == job.phase && has_driver(it));
+    let others = state.live.values().filter(counts).filter(|it| it.id != job.id);
     let peers = others.clone().filter(|it| yields_to(it, job) && yields_to(job, it)).count();
     let kept = others.filter(|it| !yields_to(it, job)).map(|it| it.allocation.iter().len());
     total.saturating_sub(kept.sum()) as f64 / (1 + peers) as f64
