@@ -66,6 +66,9 @@ An entry describes the code as it was then, so it may name files that have since
 - [checkpoint-copies.md](checkpoint-copies.md): copysets on a ring, deletion that is safe from a deposed leader, and exports.
 - [checkpoint-io.md](checkpoint-io.md): direct I/O against the page cache; the lowest priority starves checkpoints.
 - [full-size-checkpoints.md](full-size-checkpoints.md): at 2.5 GB a worker: the floor, a throttle on queueing delay, when to pause for a save, and a true account.
+- [bundles.md](bundles.md): fields that share a history of writes share their packs, so files, syncs and the leader's work do not grow with fields.
+- [fresh-readings.md](fresh-readings.md): stores renew their evidence against rot while a long save lasts, and a slow reader's copies are replaced.
+- [fewer-bytes.md](fewer-bytes.md): pieces that shrink travel compressed, and are stored as they were.
 - [saves-in-pieces.md](saves-in-pieces.md): idle links take the next piece, and stores pass it on, so a save no longer waits for its slowest machine. It replaced stripes.
 - [striped-checkpoints.md](striped-checkpoints.md): a save waited for its worst link; relays failed, six links halved it, and an even pace beat the throttle.
 - [checkpoint-cost.md](checkpoint-cost.md): between machines the cost is the network's, whatever we tried; saving sooner lengthens the interval.

@@ -59,9 +59,9 @@ The simulator then found that the number of main sets was counted with the machi
 ## What is left
 
 - **A slow link must carry its own state once.** At 60 MB/s that is 40 s. Only giving that machine fewer tiles, or fewer bytes, helps.
-- **Files and syncs still grow with fields,** since a pack has one field. The remedy is a pack with all the fields of a piece. Fields would be bundled by when they were last written, so that a bundle is inherited whole or not at all.
+- **Files and syncs grew with fields,** since a pack had one field. [Bundles](bundles.md) have since ended that.
 - **The manifest names the seven stores that a pack could go to,** not the three that it went to. A new leader that must wait for a lost pack therefore names up to seven machines.
-- Packs whose reading is 30 s old are still read again at the end.
+- Readings are now [renewed meanwhile](fresh-readings.md).
 - **Uneven states on small disks.** The ring is no longer ordered by size, so each disk gets its own state and a third of six neighbours'. Nobody has tried that with very uneven states.
 - **A few equal, slow links are slower than with stripes.** On four machines with 120 MiB each and 100 Mbit/s, a save took 26 to 30 s against 23 to 24, and the first passed its limit of 30 s and was repeated. [The busiest link carries a fifth more](pausing.md#two-regressions-of-saves-in-pieces). On seven at 30 Mbit/s it took 9.5 s against 7.4 to 8.3.
 - **Nothing names a slow disk** that saves go round.
