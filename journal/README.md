@@ -90,6 +90,7 @@ An entry describes the code as it was then, so it may name files that have since
 
 - [supervision.md](supervision.md): dead or slow, which task to blame, and leaving no process behind.
 - [recovery.md](recovery.md): a clock that stops with the leader, no stored verdicts, and whom to quarantine.
+- [rescuing-a-save.md](rescuing-a-save.md): a rollback waits for a save whose pieces have all survived; and why the kinds of checkpoint did not become one enum.
 - [local-recovery.md](local-recovery.md): replaying only the lost partitions saves a quarter to a half of the loss; its log does not fit at real size, so it was deleted.
 - [hangs.md](hangs.md): a watchdog for jobs whose workers are all alive and idle, which tests count as a failure.
 - [suspicion.md](suspicion.md): why no detector can end a job any more, and the provisional checkpoints that let every job roll back.
