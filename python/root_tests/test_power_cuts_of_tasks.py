@@ -1,4 +1,4 @@
-"""Files of tasks, and a driver's marks, outlive power cuts that drop every unsynced write."""
+"""Files of tasks outlive power cuts that drop every unsynced write."""
 
 import fcntl
 import os
@@ -16,43 +16,10 @@ import pytest
 sys.path.append(str(Path(__file__).parents[1] / "tests"))
 
 import file_histories as histories
-from support import PATIENCE_S, Cluster, finish, start, wait_for
+from support import Cluster, wait_for
 from test_file_histories import SEEDS, compare, send
 
 SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
-REPLACES_ITS_INPUT = """
-import os, sys, time, stencil
-from pathlib import Path
-def add(u, rate):
-    u += rate
-with stencil.Job() as job:
-    u = job.grid((1,), (1,)).field("u")
-    job.launch(add, stencil.write(u), 0)
-    rate = int(Path("rate").read_text())
-    with open("rate", "w") as file:
-        print(rate + 1, file=file, flush=True)
-        os.fsync(file)
-    if not os.path.exists(sys.argv[1]):
-        Path(sys.argv[1]).touch()
-        time.sleep(600)
-    job.launch(add, stencil.write(u), rate)
-"""
-UPDATES_ON_A_FULL_DISK = """
-import contextlib, errno, os, stencil
-job = stencil.Job()
-with open(".stencil-filler", "wb", buffering=0) as filler:
-    for size in 1 << 26, 1 << 20, 1 << 12:
-        with contextlib.suppress(OSError):
-            while True:
-                os.posix_fallocate(filler.fileno(), filler.seek(0, os.SEEK_END), size)
-try:
-    with open("rate", "r+") as file:
-        file.write("2")
-except OSError as error:
-    print(errno.errorcode[error.errno])
-print(open("rate").read(), flush=True)
-os._exit(0)
-"""
 
 
 class Host:
@@ -102,7 +69,6 @@ def host(tmp_path: Path) -> Iterator[Host]:
         pytest.skip("this system lets no loop device be mounted")
     try:
         histories.prepare(host.work)
-        (host.work / "rate").write_text("1")
         host.cluster.run("up", *host.cluster.size)
         subprocess.run(["sync", "--file-system", host.work], check=True)
         yield host
@@ -131,26 +97,3 @@ def test_random_programs(seed: int, host: Host, tmp_path: Path) -> None:
     finished = histories.files_in(host.work)
     host.cut_power()
     assert histories.files_in(host.work) == finished
-
-
-@pytest.mark.parametrize("command", [[], ["-m", "stencil", "run"]])
-def test_a_change_is_denied_if_its_mark_finds_no_room(
-    host: Host, tmp_path: Path, command: list[str]
-) -> None:
-    (host.work / "model.py").write_text(UPDATES_ON_A_FULL_DISK)
-    with Cluster(tmp_path / "with_room", machines=3, cores=1) as cluster:
-        variables = os.environ | {"STENCIL_CLUSTER": str(cluster.folder)}
-        options = {"cwd": host.work, "env": variables, "capture_output": True, "text": True}
-        done = subprocess.run([sys.executable, *command, "model.py"], timeout=PATIENCE_S, **options)
-    assert done.stdout.split() == ["ENOSPC", "1"], done.stderr
-
-
-def test_a_rerun_knows_that_its_input_was_replaced(host: Host, tmp_path: Path) -> None:
-    (script := tmp_path / "model.py").write_text(REPLACES_ITS_INPUT)
-    reached = tmp_path / ".stencil-reached"
-    line = "run", "--cluster", host.cluster.folder, "--name", "sea", script, "--", reached
-    first = start(*line, cwd=host.work)
-    wait_for(lambda: reached.exists() or first.poll() is not None)
-    host.cut_power()
-    finish(first, -signal.SIGKILL)
-    assert "rate`, which its earlier run read" in finish(start(*line, cwd=host.work), 3)[1]

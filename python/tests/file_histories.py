@@ -1,7 +1,8 @@
 """Random programs in which tasks keep their state in files, and faults that strike inside tasks.
 
 Run as a script, it is the driver of one seed. Each partition has a folder of its own, and adds a
-digest of all that it sees there to a field.
+digest of all that it sees there to a field. A task may do anything to its own files, reads those of
+the step before, and only writes `latest` and its log.
 """
 
 import dbm.dumb
@@ -24,7 +25,7 @@ import stencil
 
 PARTITIONS, STEPS, DEEDS, FAULTS = 3, 10, 5, 3
 NAMES = "a", "b", "c", "in/a", "in/b"
-VERBS = "write update append append log read read rename remove draft folder mode list shelve"
+VERBS = "write write update append log read earlier rename remove draft folder mode latest shelve"
 
 
 @functools.cache
@@ -34,17 +35,20 @@ def open_log(path: str) -> TextIO:
 
 def act(verb: str, path: Path, other: Path, home: Path, text: str, stop: Callable[[], None]) -> str:
     """Does one deed, and returns what it has seen. It may `stop` while it has a file open."""
-    if verb in ("write", "update", "append"):
+    if verb in ("write", "update") or (verb == "append" and path.exists()):
         with open(path, {"write": "w", "update": "r+", "append": "a"}[verb]) as file:
             print(text, file=file, flush=True)
             stop()
             print(text, file=file)
             return str(file.tell())
     elif verb == "log":
-        print(text, file=open_log(str(home / "log")), flush=True)
-        stop()
-        return (home / "log").read_text()
-    elif verb == "read":
+        print(text, file=open_log(str(home.with_name("log"))), flush=True)
+    elif verb == "latest":
+        with open(home.with_name("latest"), "w") as file:
+            print(text, file=file, flush=True)
+            stop()
+    elif verb in ("read", "earlier"):
+        path = home.with_name(str(int(home.name) - (verb == "earlier"))) / path.relative_to(home)
         return f"{path.stat().st_mode} {path.read_text()}"
     elif verb == "rename":
         path.replace(other)
@@ -64,11 +68,16 @@ def act(verb: str, path: Path, other: Path, home: Path, text: str, stop: Callabl
             shelf[text] = shelf["count"] = shelf.get("count", 0) + 1
             stop()
             return str(sorted(shelf.items()))
-    return str(sorted(os.listdir(home))) if verb == "list" else ""
+    return ""
 
 
 def run_task(seed: int, step: int, partition: int, stop: Callable[[int], None]) -> int:
-    draw, home, seen = random.Random(f"{seed} {step} {partition}"), Path(f"tiles/{partition}"), ""
+    draw, home, seen = (
+        random.Random(f"{seed} {step} {partition}"),
+        Path(f"tiles/{partition}/{step}"),
+        "",
+    )
+    (home / "in").mkdir(parents=True)
     for deed in range(DEEDS):
         verb, names = draw.choice(VERBS.split()), draw.sample(NAMES, 2)
         text = f"{step}.{deed}" * draw.randint(1, 3)
@@ -76,13 +85,13 @@ def run_task(seed: int, step: int, partition: int, stop: Callable[[int], None]) 
             here = functools.partial(stop, deed)
             seen += verb + act(verb, home / names[0], home / names[1], home, text, here)
         stop(deed)
-    return zlib.crc32(seen.encode())
+    return zlib.crc32(f"{seen} {sorted(os.listdir(home))}".encode())
 
 
 def prepare(folder: Path) -> None:
     for partition in range(PARTITIONS):
-        (folder / f"tiles/{partition}/in").mkdir(parents=True)
-        (folder / f"tiles/{partition}/a").write_text("before\n")
+        (folder / f"tiles/{partition}/-1").mkdir(parents=True)
+        (folder / f"tiles/{partition}/-1/a").write_text("before\n")
 
 
 def run_serially(seed: int) -> list[int]:
@@ -95,9 +104,14 @@ def run_serially(seed: int) -> list[int]:
     return sums
 
 
-def files_in(folder: Path) -> dict[str, tuple[int, bytes | None]]:
+def files_in(folder: Path) -> dict[str, tuple[int, object]]:
+    """The lines of a log may repeat."""
+
+    def contents(file: Path) -> object:
+        return {*file.read_text().split()} if file.name == "log" else file.read_bytes()
+
     return {
-        str(it.relative_to(folder)): (it.stat().st_mode, it.read_bytes() if it.is_file() else None)
+        str(it.relative_to(folder)): (it.stat().st_mode, it.is_file() and contents(it))
         for it in (folder / "tiles").rglob("*")
     }
 

@@ -86,23 +86,13 @@ def generate_for_driver(seed: int) -> list[Step]:
 
 
 def follow_guide(steps: list[Step], waits: bool = True) -> list[Step]:
-    """Applies two remedies: tiles write files of their own, and the driver `waits` first."""
-
-    def mended(step: Step) -> Step:
-        if len(step.tiles) > 1 and step.verb in CHANGES:
-            path, other = (it.replace("0.", "#.") for it in (step.path, step.other))
-            step = replace(step, path=path, other=other)
-        return replace(step, waits=waits)
-
-    return [*map(mended, steps)]
-
-
-def name_each_version(steps: list[Step]) -> list[Step]:
-    """Applies the remedy for reruns: nothing that the driver uses is ever changed or removed."""
+    """Applies the remedies: each tile and each version has its own name, nothing reads a log or
+    lists a folder that changes, and the driver `waits` first."""
     mended, newest = [], {}
-    for at, step in enumerate(follow_guide(steps)):
-        path = step.path
+    for at, step in enumerate(steps):
+        path, step = step.path, replace(step, waits=waits)
         if step.verb in CHANGES:
+            path = path.replace("0.", "#.") if len(step.tiles) > 1 else path
             own = newest[path] = path.replace("/", f"/{at}")
             newest[path.replace("#", "0")] = own.replace("#", "0")
             tool = "netcdf" if path.endswith(".nc") else step.tool
@@ -113,7 +103,7 @@ def name_each_version(steps: list[Step]) -> list[Step]:
             # Fortran looks at a file as it opens it.
             step = replace(step, is_repeated=step.tool != "fortran")
         else:
-            verb = "look" if step.verb == "list" and not step.tiles else step.verb
+            verb = "look" if step.verb == "list" else step.verb
             step = replace(step, verb=verb, path=newest.get(path, path))
         mended.append(step)
     return mended
@@ -202,7 +192,7 @@ def inject(fault: str, mark: Path, job: stencil.Job) -> None:
     if fault == "driver":
         os._exit(9)
     cluster = Cluster(os.environ["STENCIL_CLUSTER"], machines=3, cores=1)
-    # The driver's own thread would save a checkpoint before it started a program.
+    # The driver's own thread would wait for its tasks before it started a program.
     with ThreadPoolExecutor() as pool:
         workers = pool.submit(wait_for, lambda: cluster.pids("worker")).result()
     for pid in workers if fault == "workers" else workers[:1]:
@@ -224,7 +214,7 @@ def run_together(
         for turn, steps in enumerate(zip(*programs, strict=True)):
             if any(step.waits for step in steps):
                 job.wait()
-            # The driver's steps ask for checkpoints. Launches come last, so a kill repeats them.
+            # Launches come last, so a kill repeats them.
             for row, step in sorted(enumerate(steps), key=lambda it: bool(it[1].tiles)):
                 over = subsets[step.tiles[0]] if len(step.tiles) == 1 else None
                 if not step.tiles:

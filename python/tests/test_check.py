@@ -352,41 +352,20 @@ def test_the_order_of_a_set_of_strings(breach):
     assert "order of a set" in breach(script, run="isolated", kernel="digits", partition=0)
 
 
-@pytest.mark.parametrize(
-    "change",
-    [
-        '__import__("subprocess").run("sh", input=b"echo %d > forcing" % step)',
-        'Path("forcing").write_text(str(step))',
-    ],
-)
-def test_the_driver_waits_by_itself_before_it_changes_an_input_file(check, change):
-    script = f"""
-        body = 'FILE *file = fopen("forcing", "r"); fscanf(file, "%lf", x + 1); fclose(file)'
-        force = stencil.build(c_source("", force=body + "; *x = 10 * *x + x[1]")).force
-        with stencil.Job() as job:
-            u = field(job, initial=1.0)
-            for step in job.steps(3):
-                {change}
-                job.launch(force, write(u))
-            assert u.fetch()[0, 0] == 1012
-    """
-    check(script, code=0)
-
-
 def test_kernels_and_the_driver_may_exchange_files(check, tmp_path):
     script = """
-        def save(u, task):
-            u += float(Path("gain").read_text())
-            np.save(f"tile{task.partition}", u)
+        def save(u, task, step):
+            u += float(Path(f"gain{step}").read_text())
+            np.save(f"{step}-{task.partition}", u)
 
         with stencil.Job() as job:
             u = field(job, initial=0.0)
             for step in job.steps(4, stencil.State()):
-                Path("gain").write_text(str(step))
+                Path(f"gain{step}").write_text(str(step))
                 for loop in job.repeat(1):
-                    job.launch(save, write(u), TASK)
+                    job.launch(save, write(u), TASK, step)
                     loop.until(u.max() >= 0)
-                assert np.load("tile3.npy").max() == sum(range(step + 1))
+                assert np.load(f"{step}-3.npy").max() == sum(range(step + 1))
     """
     assert "restarted" in runs(check(script, code=0))
     assert os.listdir(tmp_path) == ["script.py"]
@@ -678,8 +657,8 @@ def test_no_run_finds_the_files_of_another(check, tmp_path):
     script = """
         os.mkdir("results")
         count = Path(__file__).with_name("inputs") / "count"
-        count.write_text(count.read_text() + "1")
-        steps(lambda u: None, 1, initial=float(count.read_text()))
+        print(1, file=count.open("a"))
+        steps(lambda u: None, 1, initial=float(count.stat().st_size))
     """
     (tmp_path / "inputs").mkdir()
     (tmp_path / "inputs/count").write_text("1")

@@ -2,6 +2,8 @@
 
 import os
 import signal
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -16,12 +18,9 @@ def add(u, depth):
 
 
 def corrupt(path):
-    """Changes the last byte of a pack's data, which the store's scrubber reads last."""
-    with open(path, "r+b") as file:
-        file.seek(-9, os.SEEK_END)
-        byte = file.read(1)[0]
-        file.seek(-9, os.SEEK_END)
-        file.write(bytes([byte ^ 1]))
+    """Another process does it, since this one is a driver, which may update no file."""
+    script = "import sys, numpy; numpy.memmap(sys.argv[1])[-9] ^= 1"
+    subprocess.run([sys.executable, "-c", script, path], check=True)
 
 
 @pytest.mark.parametrize("copies_left", [0, 1])

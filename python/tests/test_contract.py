@@ -393,7 +393,8 @@ def test_a_mapped_file_that_has_been_replaced_travels_by_value(job, tmp_path):
 def test_a_mapped_file_that_a_worker_finds_changed(tmp_path):
     np.save(tmp_path / "table.npy", np.zeros(200_000))
     table = np.load(tmp_path / "table.npy", mmap_mode="r")
-    spoil = ["truncate", "--size=100", str(tmp_path / "table.npy")]
+    os.link(tmp_path / "table.npy", tmp_path / ".stencil-unwatched")
+    spoil = ["truncate", "--size=100", str(tmp_path / ".stencil-unwatched")]
     refusal = pytest.raises(stencil.JobFailed, match=r"table\.npy.*as it was at the launch")
     with refusal, stencil.Job(reference=True) as job:
         job.graph(1)

@@ -274,14 +274,15 @@ def test_a_classic_netcdf_file_may_lack_no_byte(kind, rows, names, tmp_path, mon
         for name in names:
             data.createVariable(name, "i2", ("y", "x")).weights = [0.5, 2.0]
             data[name][:] = np.full((4, 3), 257)
+    whole = Path("in.nc").read_bytes()
+    whole = whole[: whole.rindex(b"\1\1") + 2]
+    Path("whole.nc").write_bytes(whole), Path("short.nc").write_bytes(whole[:-1])
     with stencil.Job(reference=True) as job:
         field = job.grid((4, 3), (2, 1)).field("a")
-        os.truncate("in.nc", Path("in.nc").read_bytes().rindex(b"\1\1") + 2)
-        field.read("in.nc")
+        field.read("whole.nc")
         assert (field.fetch() == 257).all()
-        os.truncate("in.nc", os.path.getsize("in.nc") - 1)
         with pytest.raises(BadInput, match="cut short"):
-            field.read("in.nc")
+            field.read("short.nc")
 
 
 def test_floats_need_xarray_only_if_some_are_missing(monkeypatch):

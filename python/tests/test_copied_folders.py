@@ -51,13 +51,10 @@ def test_another_experiment_keeps_its_inputs(cluster: Cluster, tmp_path: Path, c
     assert cluster.run(*RUN, name, "--resume-from", "export", cwd=other)[0].strip() == "16.0"
 
 
-def test_a_copy_that_is_beyond_its_export_is_refused(cluster: Cluster, tmp_path: Path) -> None:
-    first = make(tmp_path / "first", "Path('rate').write_text(str(step + 2))", 1)
+def test_a_copy_that_is_beyond_its_export_gives_the_same(cluster: Cluster, tmp_path: Path) -> None:
+    first = make(tmp_path / "first", "Path('latest').write_text(str(step))", 1)
     cluster.run(*RUN, tmp_path.name, "--", "die", cwd=first, code=9)
     cluster.run("export", tmp_path.name, first / "export")
     answer = cluster.run(*RUN, tmp_path.name, cwd=first)[0]
     copy = shutil.copytree(first, tmp_path / "copy")
-    line = *RUN, tmp_path.name, "--resume-from", "export"
-    assert "copy/rate`, which tasks had written" in cluster.run(*line, cwd=copy, code=1)[1]
-    (copy / "rate").write_text("3")
-    assert cluster.run(*line, cwd=copy)[0] == answer
+    assert cluster.run(*RUN, tmp_path.name, "--resume-from", "export", cwd=copy)[0] == answer

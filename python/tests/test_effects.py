@@ -2,7 +2,6 @@
 
 import os
 import subprocess
-import time
 from functools import partial
 
 import numpy as np
@@ -97,21 +96,8 @@ def test_a_kernel_with_scratch_is_called_once_for_each_task(job, tmp_path):
         subprocess.run(f"echo shell >> {tmp_path}/log.txt", shell=True, check=True)
 
     job.launch(report, job.grid((4,), (2,)).field("u", 2.0))
+    job.finish()
     assert sorted((tmp_path / "log.txt").read_text().split()) == ["open"] * 2 + ["shell"] * 2
-
-
-def test_a_file_that_the_driver_rewrites_between_launches(job, tmp_path):
-    path = tmp_path / "forcing.npy"
-
-    def force(u):
-        time.sleep(0.02)
-        u += np.load(path)
-
-    u = job.grid((4,), (2,)).field("u")
-    for step in job.steps(3):
-        np.save(path, 10.0**step)
-        job.launch(force, write(u))
-    assert u.fetch().tolist() == [111] * 4
 
 
 INHERITS = """

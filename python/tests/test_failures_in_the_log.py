@@ -9,13 +9,12 @@ import pytest
 from support import Cluster, run, start, wait_for
 
 SCRIPT = """
-import os, sys, time
+import os, subprocess, sys, time
 import stencil
 
 home = sys.argv[1]
 
 def step(u, is_last):
-    os.path.exists(f"{home}/input")
     if is_last and not os.path.exists(f"{home}/.stencil-mended"):
         open(f"{home}/.stencil-begun", "w").close()
         while not os.path.exists(f"{home}/.stencil-fail"):
@@ -26,6 +25,9 @@ def step(u, is_last):
 with stencil.Job(workers=1) as job:
     u = job.grid((2,), (1,)).field("u")
     for n in job.steps(3):
+        if n == 2 and not os.path.exists(f"{home}/.stencil-export"):
+            saving = "-m", "stencil", "export", job.name, f"{home}/.stencil-export"
+            subprocess.run([sys.executable, *saving], check=True, capture_output=True)
         job.launch(step, stencil.write(u), n == 2)
         job.wait()
     print(u.fetch()[0])

@@ -1,13 +1,12 @@
 """What the controllers know of files outlasts their failures, and stays bounded."""
 
 import os
-import shutil
 import signal
 from pathlib import Path
 
 import numpy as np
 import pytest
-from support import Cluster, wait_for
+from support import wait_for
 from test_restart import abandon
 from test_task_files import in_own_folder  # noqa: F401
 
@@ -15,24 +14,24 @@ import stencil
 from stencil import TASK, write
 
 
-def force(u):
-    u += np.load("forcing.npy")
+def force(u, day):
+    u += np.load(f"forcing{day}.npy")
 
 
 def test_a_coupled_job_outlasts_its_controllers_and_workers(own_cluster):
     with stencil.Job(cluster=own_cluster.folder, workers=3) as job:
         u, total = job.grid((6,), (6,)).field("u"), 0
         for day in range(6):
-            np.save("forcing.npy", day)
+            np.save(f"forcing{day}.npy", day)
             for hour in job.steps(100):
-                job.launch(force, write(u))
+                job.launch(force, write(u), day)
                 with open("log", "a") as log:
                     print(hour, file=log)
             victims = wait_for(lambda day=day: own_cluster.pids(("controller", "worker")[day % 2]))
             os.kill(victims[day // 2 % len(victims)], signal.SIGKILL)
-            job.launch(lambda u, task: np.save(f"tile{task.partition}", u), u, TASK)
+            job.launch(lambda u, task, day: np.save(f"{day}-{task.partition}", u), u, TASK, day)
             total += 100 * day
-            assert [np.load(f"tile{it}.npy")[0] for it in range(6)] == [total] * 6
+            assert [np.load(f"{day}-{it}.npy")[0] for it in range(6)] == [total] * 6
             own_cluster.run("up")
 
 
@@ -62,39 +61,3 @@ def test_a_job_that_uses_very_many_paths_saves_and_still_protects_the_oldest(own
         drive(job, oldest.read_text)
     with stencil.Job(**options) as job:
         assert drive(job) == [15] * 4
-
-
-def test_a_recovery_that_undoes_a_save_does_not_read_the_later_input(tmp_path):
-    def drive(job, meanwhile=lambda: None):
-        u = job.grid((4,), (4,)).field("u")
-        job.launch(force, write(u))
-        meanwhile()
-        job.wait()
-        np.save("forcing.npy", 10.0)
-        job.launch(force, write(u))
-        return u.fetch().tolist()
-
-    def back_up():
-        os.kill(pid, signal.SIGSTOP)
-        shutil.copytree(data, "backup")
-        os.kill(pid, signal.SIGCONT)
-
-    np.save("forcing.npy", 1.0)
-    cluster = Cluster(tmp_path / "cluster", machines=3, cores=1)
-    cluster.size += ["--controllers", 1]
-    with cluster:
-        [pid] = cluster.pids("controller")
-        data = Path(f"/proc/{pid}/cmdline").read_text().partition("--data=")[2].partition("\0")[0]
-        drive(job := stencil.Job("sea", cluster=cluster.folder, checkpoint_every=1e6), back_up)
-        abandon(job)
-        cluster.run("down")
-        shutil.rmtree(data)
-        os.rename("backup", data)
-        cluster.run("recover", "--accept-loss", "--data", data)
-        cluster.run("up")
-        refusal = pytest.raises(stencil.JobFailed, match=r"forcing\.npy`, which had other")
-        with refusal, stencil.Job("sea", cluster=cluster.folder) as job:
-            drive(job)
-        np.save("forcing.npy", 1.0)
-        with stencil.Job("sea", cluster=cluster.folder) as job:
-            assert drive(job) == [11] * 4

@@ -17,13 +17,13 @@ import stencil
 
 stencil.state._Pacer.is_due = lambda _, step: step % {period} == 0
 
-def warm(u):
-    u += float(Path("rate").read_text()) + os.path.exists("ash")
+def warm(u, step):
+    u += float(Path(f"rate{{(step + 2) // 3}}").read_text()) + os.path.exists("ash")
     return u
 
 job = stencil.Job(workers=1)
 u, state = job.grid((4,), (2,)).field("u"), stencil.State(total=0.0)
-Path("rate").write_text("1")
+Path("rate0").write_text("1")
 {set_up}
 for step in job.steps(8, state):
     if [str(step)] == sys.argv[1:]:
@@ -33,8 +33,8 @@ for step in job.steps(8, state):
             time.sleep(0.02)
     if step % 3 == 1:
         job.wait()
-        Path("rate").write_text(str(step + 1))
-    state.total += float(job.launch(warm, stencil.write(u), reduce="sum"))
+        Path(f"rate{{(step + 2) // 3}}").write_text(str(step + 1))
+    state.total += float(job.launch(warm, stencil.write(u), step, reduce="sum"))
     {body}
 print(state.total, u.fetch())
 job.finish()

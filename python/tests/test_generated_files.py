@@ -12,7 +12,6 @@ import subprocess
 import sys
 import tempfile
 from contextlib import chdir, contextmanager
-from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -26,7 +25,13 @@ import stencil
 FIRST = int(os.environ.get("GENERATED_FIRST", 0))
 COUNT = int(os.environ.get("GENERATED_COUNT", 60))
 BATCH, TRACED_BATCH = 20, 100
-REMEDIES = ("job.wait()", "partition in the file's name", "name of its own", "its own name")
+REMEDIES = (
+    "job.wait()",
+    "partition in the file's name",
+    "name of its own",
+    "its own name",
+    "by name",
+)
 RUN = ["-m", "stencil", "run"]
 KILLED = 9
 ONCE_WRONG = [160, 760, 1060, 1300, 1920, 2020, 2200, 2260, 2560, 3460, 4900]
@@ -92,7 +97,6 @@ def test_programs_that_use_files(harmed, fortran, tmp_path, record_property, fir
     kinds = ["worker", "workers", "driver"][: 2 + (number % 3 == 2)]
     faults = dict(zip(draw.sample(range(programs.STEPS), len(kinds)), kinds, strict=True))
     command = draw.choice([[], RUN])
-    remedy = programs.name_each_version if "driver" in kinds else programs.follow_guide
     seeds = [first] if is_alone else range(first + 1, first + BATCH)
 
     def run(mend):
@@ -108,7 +112,7 @@ def test_programs_that_use_files(harmed, fortran, tmp_path, record_property, fir
             return
         record_property("refused", error)
         assert any(it in error for it in REMEDIES), error
-    error = run(remedy)
+    error = run(programs.follow_guide)
     assert not error, error
 
 
@@ -137,19 +141,14 @@ def test_a_driver_that_uses_files_of_its_own(harmed, fortran, tmp_path, record_p
     if error:
         record_property("refused", error)
         assert any(it in error for it in REMEDIES), error
-        error = run(programs.name_each_version(steps), RUN)
+        error = run(programs.follow_guide(steps), RUN)
     assert not error, error
 
 
 @pytest.mark.parametrize("first", range(FIRST, FIRST + COUNT, 3 * BATCH))
-def test_their_changes_are_undone(harmed, fortran, tmp_path, first):
-    """A driver with Fortran of its own saves after each writer, which leaves nothing to undo."""
-
-    def mended(step):
-        return step if step.tiles or step.tool != "fortran" else replace(step, tool="python")
-
+def test_their_tasks_are_repeated(harmed, fortran, tmp_path, first):
     seeds, draw = range(first, first + BATCH), random.Random(first)
-    batch = {it: [*map(mended, programs.follow_guide(programs.generate(it)))] for it in seeds}
+    batch = {it: programs.follow_guide(programs.generate(it)) for it in seeds}
     faults = dict.fromkeys(draw.sample(range(programs.STEPS), 3), "workers")
     error = refusal(batch, faults, RUN, harmed, fortran, tmp_path)
     assert not error, error

@@ -14,7 +14,8 @@ def step(u, quiet_steps=int(sys.argv[1])):
     time.sleep(0.02)
     u += 1
     if u[0] > quiet_steps:
-        np.save("total.npy", np.load("total.npy") + 1)
+        last = int(u[0]) - quiet_steps - 1
+        np.save(f"total{last + 1}.npy", np.load(f"total{last}.npy") + 1)
 
 with stencil.Job(workers=1) as job:
     u = job.grid((1,), (1,)).field("u")
@@ -35,20 +36,19 @@ def test_no_task_runs_beyond_it(
 ) -> None:
     monkeypatch.chdir(tmp_path)
     Path("model.py").write_text(MODEL)
-    np.save("total.npy", 0)
-    first = Path("total.npy").read_bytes()
+    np.save("total0.npy", 0)
     run = "run", "model.py", "--name", tmp_path.name
     driver = start(*run, "--cluster", cluster.folder, "--", *shape)
     try:
-        wait_for(lambda: Path("total.npy").read_bytes() not in (first, b""))
+        wait_for(Path("total1.npy").exists)
         cluster.run("export", tmp_path.name, "export", "--last")
-        held = Path("total.npy").read_bytes()
+        held = {*Path().glob("total*")}
         time.sleep(1)
-        assert Path("total.npy").read_bytes() == held
+        assert {*Path().glob("total*")} == held
     finally:
         driver.kill()
         driver.communicate()
     if then == "resume":
         cluster.run("cancel", tmp_path.name)
     cluster.run(*run, *["--resume-from", "export"] * (then == "resume"), "--", *shape)
-    assert np.load("total.npy") == 590
+    assert np.load("total590.npy") == 590

@@ -1,5 +1,6 @@
 """A later copy of a library is set up as the first was, or the job is refused."""
 
+import os
 import re
 import subprocess
 import sys
@@ -97,7 +98,7 @@ def test_a_change_to_a_first_call_s_file_is_refused_at_once(flags: list[str]) ->
         for step in job.steps(39):
             if step == 37:
                 job.wait()
-                Path("rate.txt").write_text("50\n")
+                os.system("echo 50 >rate.txt")
             job.launch(add, stencil.write(u))
 
 

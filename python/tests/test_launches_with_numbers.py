@@ -76,6 +76,7 @@ def test_each_partition_writes_once_whatever_the_call_sets(
         job.launch(kernels.setup, call)
     job.launch(kernels.fill, write(u))
     assert set(u.fetch()) == {rate}
+    job.finish()
     logs = [[*map(int, it.read_text().split())] for it in Path().glob("tile*")]
     assert logs == [[it for it in calls if it != 4]] * 9
 

@@ -315,7 +315,7 @@ def test_a_later_kernel_does_not_need_the_calls_files(
 ) -> None:
     link("common", "double g;")
     top = "#include <stdio.h>\nextern double g;"
-    call = """FILE *in = fopen("%s.txt", "r");
+    call = """FILE *in = x ? fopen("%s.txt", "r") : NULL;
   if (x) { if (g || !in || fscanf(in, "%%lf", &g) < 1) return 1; }
   if (in) fclose(in)"""
     libraries = []
@@ -326,8 +326,7 @@ def test_a_later_kernel_does_not_need_the_calls_files(
         )
         job.launch(libraries[-1].setup, 1.0)
     job.wait()
-    for name in "ab":
-        Path(f"{name}.txt").unlink()
+    subprocess.run("sh", input=b"rm a.txt b.txt", check=True)  # The driver does not see this.
     job.launch(libraries[0].setup, 0.0)
     assert results(job, u, *(it.fill for it in libraries)) == [1, 2]
 

@@ -70,7 +70,6 @@ def test_although_its_partitions_move(own_cluster: Cluster) -> None:
         u = job.grid((8,), (8,)).field("u")
         job.launch(library.setup, 1.0)
         job.wait()
-        assert lines() == [*range(8)]
         for machine in range(4, 8):
             own_cluster.run("up", "--machines", machine + 1, "--cores", 1)
         for machine in range(4):

@@ -69,9 +69,7 @@ def test_a_run_may_come_back_to_its_first_folder(
     logs = MODEL.replace(
         "    u += int", '    with open("log", "a") as log: print(step, file=log)\n    u += int'
     )
-    text = (
-        logs.replace("step == 2 and", "str(step) in sys.argv and") + "    print(open('log').read())"
-    )
+    text = logs.replace("step == 2 and", "str(step) in sys.argv and") + "print(open('log').read())"
     home, away = moved.with_name("home"), moved.with_name("away")
     home.mkdir()
     (home / "model.py").write_text(text)

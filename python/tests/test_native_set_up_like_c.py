@@ -85,7 +85,7 @@ def test_every_copys_constructor_finds_the_first_ones_file(
         u = job.grid((1,), tiles=(1,)).field("u")
         job.launch(kernels.add, stencil.write(u))
         job.wait()
-        Path("rate.txt").write_text("5")
+        subprocess.run("sh", input=b"echo 5 >rate.txt", check=True)  # The driver does not see this.
         # Audits of these load new copies.
         for _ in range(19):
             job.launch(kernels.add, stencil.write(u))

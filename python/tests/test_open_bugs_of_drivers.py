@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-import numpy as np
 import pytest
 from support import Cluster
 from test_cleared_results import SCRIPT as CLEARS
@@ -48,25 +47,3 @@ def test_a_list_in_the_order_of_a_set_is_not_mixed(drive: Drive) -> None:  # noq
     script = LOOP % "names = lambda: {*([0, 8] if 'die' in sys.argv else [8, 0])}"
     drive("run", script, "die", code=9)
     assert drive("run", script)[0] == "[0, 48]"
-
-
-COUNTS = """
-ctypes.CDLL(None).unlink(b"absent")
-begin()
-for step in job.steps(4, stencil.State()):
-    job.launch(lambda: np.save("count", np.load("count.npy") + 1))
-    if step == 1:
-        die()
-"""
-
-
-def test_a_changed_file_is_noticed_with_an_unobserved_driver(
-    own_cluster: Cluster, tmp_path: Path
-) -> None:
-    (tmp_path / "model.py").write_text(HEAD.replace('os.environ["NAME"]', "'sea'") + COUNTS)
-    np.save(tmp_path / "count", 0)
-    python(own_cluster, tmp_path, "model.py", "die")
-    own_cluster.run("down")
-    np.save(tmp_path / "count", 1000)
-    own_cluster.run("up", *own_cluster.size)
-    own_cluster.run("run", "model.py", "--name", "sea", cwd=tmp_path, code=1)

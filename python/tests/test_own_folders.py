@@ -23,7 +23,7 @@ with stencil.Job(workers=1) as job:
             time.sleep(600)
         Path(f"snap{step}").touch()
         Path(f"snap{step - 1}").unlink(missing_ok=True)
-        Path("todo").write_text(Path("todo").read_text()[:-1])
+        Path("todo").write_text("0123456789"[: 9 - step])
         job.launch(lambda u: None, stencil.write(u))
     Path(sys.argv[1], "answer").write_text(f"{glob.glob('snap*')} {Path('todo').read_text()}")
 """

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from support import Cluster
 from test_driver_files import drive  # noqa: F401
-from test_skipped_effects import NETCDF, Drive
+from test_skipped_effects import Drive
 
 LOOP = """
 from pathlib import Path
@@ -58,13 +58,6 @@ def test_a_program_that_cannot_be_repeated_does_not_fail_the_job(
     assert drive("run", script, "mended")[0] == "6"
 
 
-def test_an_update_that_spans_a_fetch_is_compared(drive: Drive) -> None:  # noqa: F811
-    body = "m = np.memmap('sum', float, 'r+' if step else 'w+', shape=4); m += u.fetch() + 1; del m"
-    script = LOOP.format(before="", state=STATE, body=body, answer="np.fromfile('sum')[0]")
-    drive("run", script, "die", code=9)
-    assert "has repeated an update" in drive("run", script, code=3)[1]
-
-
 def test_its_first_listing_may_not_show_the_next_launchs_files(drive: Drive) -> None:  # noqa: F811
     script = """
     os.makedirs("out", exist_ok=True)
@@ -75,8 +68,7 @@ def test_its_first_listing_may_not_show_the_next_launchs_files(drive: Drive) -> 
         if step == 3:
             die()
     """
-    drive("run", script, "die", code=9)
-    assert "out`, which later steps have changed" in drive("run", script, code=3)[1]
+    assert "in a folder that the job has listed" in drive("run", script, "die", code=1)[1]
 
 
 UNLESS_DONE = "if not os.path.exists(f'done{step}'): %s; Path(f'done{step}').touch()"
@@ -86,7 +78,6 @@ GUARDED = {
         "print(step % 2, file=rows)",
         "np.loadtxt('rows', int)",
     ),
-    "records": (NETCDF, "file['x'][step] = step % 2; file.sync()", "file['x'][:]"),
 }
 
 

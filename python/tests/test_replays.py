@@ -63,12 +63,3 @@ def test_replays_are_compared_with_what_has_left_the_job(own_cluster, tmp_path):
         before = u.fetch()
         roll_back(own_cluster, job, "m3")
         np.testing.assert_array_equal(u.fetch(), before)
-
-
-def test_a_script_may_replace_a_file_that_it_has_read(job, tmp_path):
-    grid = job.grid((8, 8), (2, 2))
-    fields = [grid.field(name) for name in "abc"]
-    for number, field in enumerate(fields):
-        np.save(tmp_path / "forcing.npy", np.full(grid.shape, number, float))
-        field.read(tmp_path / "forcing.npy")
-    assert [set(field.fetch().flat) for field in fields] == [{0}, {1}, {2}]

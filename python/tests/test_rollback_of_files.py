@@ -1,22 +1,19 @@
-"""A rollback undoes all that tasks have done to files and nothing else, or else the job stops."""
+"""A rollback repeats the lines of logs and loses none, and a lost task changes no other file."""
 
 import functools
-import mmap
 import os
-import shutil
 import signal
 import socket
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import pytest
 from support import Cluster, run, wait_for
-from test_task_files import harmed, in_own_folder, lose_workers, with_no_compiled_code  # noqa: F401
+from test_task_files import harmed, in_own_folder, lose_workers  # noqa: F401
 from test_woken_workers import Machine, machine  # noqa: F401
 
 import stencil
@@ -25,18 +22,6 @@ from stencil._shipping.files import unobserved
 
 NATIVE = {
     "k.f90": """
-integer(c_int) function rewinds(task) bind(C)
-  use stencil
-  type(stencil_task) :: task
-  open(10, file="rewinds", position="append")
-  if (mod(task%iteration, 3) == 0) rewind(10)
-  write(10, "(I1)") task%iteration
-  close(10)
-  open(10, file="stream", position="append", access="stream", form="formatted")
-  write(10, "(I1)", pos=1) task%iteration
-  close(10)
-  rewinds = STENCIL_OK
-end function
 integer(c_int) function in_fortran(task) bind(C)
   use stencil
   type(stencil_task) :: task
@@ -93,8 +78,7 @@ int unbuffered(stencil_task *task) { static FILE *file; return add(&file, _IONBF
 }
 
 
-def known_issue(reason: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+LATE_LINES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Late lines in a log")
 
 
 class Lab:
@@ -104,21 +88,12 @@ class Lab:
         self._cluster = cluster
 
     def open(self, **options: Any) -> stencil.Job:
-        self._earlier = self._stores()
         self.job = stencil.Job(cluster=self._cluster.folder, checkpoint_every=3600, **options)
         self.u = self.job.grid((1,), (1,)).field("u")
         return self.job
 
     def roll_back(self) -> None:
         lose_workers(self._cluster, self.job)
-
-    @unobserved()
-    def _stores(self) -> set[Path]:
-        return {it.resolve() for it in self._cluster.folder.glob("**/undo/*")}
-
-    def store(self) -> Path:
-        [store] = self._stores() - self._earlier
-        return store
 
 
 @pytest.fixture
@@ -134,78 +109,34 @@ def native(tmp_path_factory: pytest.TempPathFactory) -> Any:
     return stencil.build(*(folder / name for name in NATIVE))
 
 
-def count(u: Any) -> None:
-    u += (number := int(Path("count").read_text()) + 1)
-    Path("count").write_text(str(number))
-
-
 def append(task: Any) -> None:
     with open("log", "a") as log:
         print(task.iteration, file=log)
 
 
-def test_a_fortran_file_may_be_opened_to_append_and_then_rewound(job: Any, native: Any) -> None:
-    u = job.grid((1,), (1,)).field("u")
-    for _ in job.steps(6):
-        job.launch(native.rewinds, u)
-    assert [Path(it).read_text().split() for it in ("rewinds", "stream")] == [[*"345"], ["5"]]
-
-
 def test_a_draft_goes_although_the_replay_uses_no_file(lab: Lab) -> None:
     def draft() -> None:
         if not os.path.exists(".stencil-lost"):
-            os.close(tempfile.mkstemp(dir=tempfile.mkdtemp(dir="."))[0])
+            os.close(tempfile.mkstemp(dir=".")[0])
+            Path(".stencil-lost").touch()
+            os.kill(os.getppid(), signal.SIGKILL), time.sleep(300)
 
     with lab.open() as job:
         job.launch(draft)
-        Path(".stencil-lost").touch()
-        lab.roll_back()
-    assert os.listdir() == [".stencil-lost"]
-
-
-def test_modes_and_times_are_put_back(lab: Lab) -> None:
-    def adjust(u: Any) -> None:
-        u += sum(os.stat(it).st_mode & 0o777 for it in "ab") + os.stat("c").st_mtime
-        os.chmod("a", 0o700)
-        with open("b") as file:
-            os.fchmod(file.fileno(), 0o700)
-        os.utime("c", (7, 7))
-
-    os.system("touch -d @5 a b c; chmod 600 a b")
-    with lab.open() as job:
-        job.launch(adjust, write(lab.u))
-        lab.roll_back()
-        assert lab.u.fetch().tolist() == [2 * 0o600 + 5]
-
-
-def test_a_file_that_is_added_to_and_then_rewritten_is_put_back(lab: Lab) -> None:
-    def note(u: Any, task: Any) -> None:
-        append(task)
-        u += len(lines := Path("log").read_text().split())
-        Path("log").write_text(" ".join(lines) + " ")
-
-    with lab.open() as job:
-        for step in job.steps(4):
-            job.launch(note, write(lab.u), TASK)
-            if step == 0:
-                job.wait()
-        lab.roll_back()
-        assert lab.u.fetch().tolist() == [10]
+    wait_for(lambda: os.listdir() == [".stencil-lost"])
 
 
 @pytest.mark.parametrize("how", ["reopened", "kept", "buffered", "unbuffered", "in_fortran"])
-def test_a_log_ends_as_in_a_serial_run(lab: Lab, native: Any, how: str) -> None:
+def test_a_log_has_every_line_of_every_run(lab: Lab, native: Any, how: str) -> None:
     log = functools.cache(lambda: open("log", "a"))  # noqa: SIM115
     in_python = {"reopened": append, "kept": lambda task: print(task.iteration, file=log())}
     with lab.open() as job:
         launch = (in_python[how], TASK) if how in in_python else (getattr(native, how), lab.u)
         for step in job.steps(6):
             job.launch(*launch)
-            if step == 2:
-                assert Path("log").read_text().split() == [*"012"]
             if step in (1, 4):
                 lab.roll_back()
-    assert Path("log").read_text().split() == [*"012345"]
+    assert Path("log").read_text().split() == [*"01", *"01234", *"012345"]
 
 
 def test_the_script_and_another_program_keep_their_way_to_a_log(lab: Lab) -> None:
@@ -227,30 +158,10 @@ def test_the_script_and_another_program_keep_their_way_to_a_log(lab: Lab) -> Non
             job.launch(add)
         own.write("later")
         program.communicate(b"later")
-    assert [Path(it).read_text() for it in ("own", "other")] == ["task\nlater"] * 2
+    assert [Path(it).read_text() for it in ("own", "other")] == ["task\ntask\nlater"] * 2
 
 
-@pytest.mark.parametrize("reader", ["kernel", "script"])
-def test_another_programs_line_stays_and_the_job_may_not_read_the_rest(
-    lab: Lab, reader: str
-) -> None:
-    def read() -> None:
-        Path("log").read_text()
-
-    program = subprocess.Popen(["sh", "-c", "read it; echo $it >>log"], stdin=subprocess.PIPE)
-    with (
-        pytest.raises(stencil.Error, match=f"{reader}.*log`.* some lines twice"),
-        lab.open() as job,
-    ):
-        job.launch(append, TASK)
-        program.communicate(b"note")
-        lab.roll_back()
-        job.launch(append, TASK)
-        job.launch(read) if reader == "kernel" else read()
-    assert Path("log").read_text().split() == ["0", "note", "0", "0"]
-
-
-def test_so_does_a_line_that_it_adds_in_the_midst_of_a_task(lab: Lab) -> None:
+def test_a_line_stays_that_a_program_adds_in_the_midst_of_a_task(lab: Lab) -> None:
     def add() -> None:
         with open("log", "a", buffering=1) as log:
             log.write("1\n")
@@ -284,10 +195,10 @@ def test_no_rollback_empties_a_folder_that_the_script_has_listed(lab: Lab) -> No
     [
         "is_late",
         "is_late_with_open_file",
-        "is_late_with_open_log",
+        pytest.param("is_late_with_open_log", marks=LATE_LINES),
         "is_late_with_descriptor",
         "is_late_with_much",
-        pytest.param("is_late_with_mapping", marks=known_issue("Late write after a cancelled job")),
+        "is_late_with_mapping",
     ],
 )
 def test_a_paused_task_of_a_cancelled_job_makes_no_further_change(
@@ -307,38 +218,6 @@ def test_a_paused_task_of_a_cancelled_job_makes_no_further_change(
     Path("result").write_text("the user's")
     machine.wake_worker()
     assert Path("result").read_text() == "the user's"
-
-
-def rot(store: Path) -> None:
-    [copy] = store.glob("*/*/count")
-    copy.write_bytes(b"7" + copy.read_bytes()[1:])
-
-
-def delete_copy(store: Path) -> None:
-    [copy] = store.glob("*/*/count")
-    copy.unlink()
-
-
-@pytest.mark.parametrize("harm", [rot, delete_copy, shutil.rmtree])
-def test_a_job_stops_if_its_copies_are_lost(lab: Lab, harm: Callable[[Path], None]) -> None:
-    Path("count").write_text("0")
-    why = "count`.* is damaged" if harm is rot else "count`, which is not as tasks had left it"
-    with pytest.raises(stencil.JobFailed, match=why), lab.open() as job:
-        for step in job.steps(4):
-            job.launch(count, write(lab.u))
-            if step == 1:
-                job.wait()
-        with unobserved():
-            harm(lab.store())
-        lab.roll_back()
-
-
-def test_so_it_does_if_the_notes_of_a_log_are(lab: Lab) -> None:
-    with pytest.raises(stencil.JobFailed, match="log`, which is not as"), lab.open() as job:
-        job.launch(append, TASK)
-        with unobserved():
-            shutil.rmtree(lab.store())
-        lab.roll_back()
 
 
 def test_a_job_reads_another_jobs_file_only_once_no_rollback_can_change_it(
@@ -363,129 +242,6 @@ def test_a_job_reads_another_jobs_file_only_once_no_rollback_can_change_it(
     assert Path("sst").read_text() == "2"
 
 
-COUNTS = """
-import os, sys, stencil
-from pathlib import Path
-path, last = Path(sys.argv[1]), int(sys.argv[2])
-def count(u, task):
-    u += (number := int(path.read_text()) + 1)
-    path.write_text(str(number))
-    if task.iteration == 2 and os.path.exists(".stencil-kill"):
-        os.remove(".stencil-kill")
-        os.kill(os.getppid(), 9)
-with stencil.Job("counts", checkpoint_every=3600) as job:
-    u = job.grid((1,), (1,)).field("u")
-    for step in job.steps(6):
-        job.launch(count, stencil.write(u), stencil.TASK)
-        if step == last:
-            job.wait()
-            os.kill(os.getpid(), 9)
-    print(u.fetch()[0])
-"""
-
-
-def test_a_hidden_folder_of_the_home_folder_is_put_back(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setenv("HOME", os.path.abspath("home"))
-    (path := Path.home() / ".model/count").parent.mkdir(parents=True)
-    path.write_text("0")
-    Path("model.py").write_text(COUNTS)
-    Path(".stencil-kill").touch()
-    with Cluster(Path("cluster").absolute(), machines=3, cores=1) as cluster:
-        assert cluster.run("run", "model.py", "--", path, -1)[0] == "21.0\n"
-
-
-@pytest.mark.parametrize(
-    "folder",
-    [
-        "site-packages",
-        "lib/python3.99/site-packages/model",
-        pytest.param("__pycache__", marks=known_issue("Files in caches and packages")),
-    ],
-)
-def test_so_is_a_file_among_packages(lab: Lab, folder: str) -> None:
-    def add() -> None:
-        if not os.path.exists(out):
-            os.mkdir(out)
-        with open(f"{out}/log", "a") as log:
-            log.write("line")
-
-    os.makedirs(folder)
-    out = os.path.abspath(f"{folder}/out")
-    with lab.open() as job:
-        job.launch(add)
-        lab.roll_back()
-    assert Path(out, "log").read_text() == "line"
-
-
-def test_a_log_is_cut_if_its_task_was_stopped_in_a_second_opening(lab: Lab) -> None:
-    def add() -> None:
-        with open("log", "a") as log:
-            log.write("line ")
-        with open("log", "a") as log:
-            print("begin ", end="", file=log, flush=True)
-            if not os.path.exists(".stencil-stopped"):
-                Path(".stencil-stopped").touch()
-                for pid in workers - {os.getppid()}:
-                    os.kill(pid, signal.SIGKILL)
-                time.sleep(240)
-            log.write("end")
-
-    with lab.open() as job:
-        lab.u.fetch()
-        workers = {*lab._cluster.pids("worker")}
-        job.launch(add)
-    assert Path("log").read_text() == "line begin end"
-
-
-def test_a_folder_that_tasks_list_may_grow_before_a_rollback(lab: Lab) -> None:
-    def count_names(u: Any) -> None:
-        u += len(os.listdir("out"))
-
-    with lab.open() as job:
-        job.launch(lambda: os.mkdir("out"))
-        job.launch(count_names, write(lab.u))
-        job.launch(lambda: Path("out/first").touch())
-        job.wait()
-        job.launch(count_names, write(lab.u))
-        lab.roll_back()
-        assert lab.u.fetch().tolist() == [1]
-
-
-@pytest.mark.parametrize("is_renamed", [False, True])
-def test_a_link_that_leads_nowhere_is_put_back(lab: Lab, is_renamed: bool) -> None:
-    def rotate(u: Any) -> None:
-        u += len(os.readlink("latest"))
-        os.rename("latest", "previous") if is_renamed else os.remove("latest")
-
-    os.symlink("gone", "latest")
-    with lab.open() as job:
-        job.launch(rotate, write(lab.u))
-        lab.roll_back()
-        assert lab.u.fetch().tolist() == [4]
-    assert (os.path.islink("latest"), os.path.islink("previous")) == (False, is_renamed)
-
-
-def test_so_is_a_file_in_memory_that_a_task_has_mapped(lab: Lab) -> None:
-    def add() -> None:
-        with open(path, "r+b") as file, mmap.mmap(file.fileno(), 1) as mapping:
-            mapping[0] += 1
-
-    def look() -> None:
-        time.sleep(0.05)
-        Path(path).read_bytes()
-
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        Path(path := f"{folder}/count").write_bytes(b"\0")
-        with lab.open() as job:
-            # A hash is remembered once its file has been seen twice, a tick of the clock apart.
-            job.launch(look)
-            job.launch(look)
-            job.launch(add)
-            lab.roll_back()
-        assert Path(path).read_bytes() == b"\1"
-
-
-@known_issue("Log that is held open")
 def test_a_log_keeps_the_lines_of_a_program_on_another_machine(lab: Lab) -> None:
     with lab.open() as job:
         job.launch(append, TASK)
@@ -497,36 +253,6 @@ def test_a_log_keeps_the_lines_of_a_program_on_another_machine(lab: Lab) -> None
     with near, far, open(socket.recv_fds(far, 1, 1)[1][0], "w") as log:
         log.write("note")
     assert "note" in Path("log").read_text()
-
-
-@pytest.mark.parametrize("has_finished", [False, True])
-def test_a_cluster_that_is_put_back_from_a_copy_repeats_no_update(has_finished: bool) -> None:
-    def drive(last: int, code: int) -> tuple[str, str]:
-        with cluster:
-            return run("run", "--cluster", "lab", "model.py", "--", "count", last, code=code)
-
-    def delete_copies() -> None:
-        for link in Path("lab").glob("*/undo/*"):
-            shutil.rmtree(link.resolve(), ignore_errors=True)
-
-    cluster = Cluster(Path("lab").absolute(), machines=3, cores=1)
-    Path("count").write_text("0")
-    Path("model.py").write_text(COUNTS)
-    drive(1, -signal.SIGKILL)
-    subprocess.run(["cp", "-a", "lab", "copy"], check=True)
-    drive(*((-1, 0) if has_finished else (3, -signal.SIGKILL)))
-    if has_finished:
-        # A node does so soon after the job's end, unless it is stopped first.
-        delete_copies()
-    shutil.rmtree("lab")
-    os.rename("copy", "lab")
-    if has_finished:
-        assert "count`" in drive(-1, 1)[1]
-        delete_copies()
-        Path("count").write_text("2")
-        with cluster:
-            cluster.run("retry", "counts")
-    assert drive(-1, 0)[0] == "21.0\n"
 
 
 @pytest.mark.parametrize("stream", ["cout", "wcout"])

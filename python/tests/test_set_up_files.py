@@ -61,6 +61,14 @@ def model(tmp_path_factory):
     return stencil.build(*(folder / name for name in SOURCES))
 
 
+def save(cluster, job):
+    """No rollback repeats the launches so far, but new workers repeat their set-up calls."""
+    job.end_iteration()
+    job.wait()
+    with tempfile.TemporaryDirectory() as folder:
+        cluster.run("export", job.name, f"{folder}/export")
+
+
 def shell(command):
     subprocess.run(command, shell=True, check=True)
 
@@ -73,7 +81,7 @@ def test_however_a_native_call_reads_and_writes(harmed, model):  # noqa: F811
         job.launch(model.set_up, 0)
         job.launch(model.begin_report, 0)
         job.launch(model.step, write(u))
-        job.wait()
+        save(harmed, job)
         shell("sed -i 5000s/1/2/ in/a; echo 5 | tee piped.txt absent.txt 2.obs >>report.txt")
         lose_workers(harmed, job)
         job.launch(model.step, write(u))
@@ -86,8 +94,8 @@ def test_a_file_that_is_too_large_to_keep_must_be_restored(harmed, model):  # no
         with stencil.Job(cluster=harmed.folder) as job:
             u = job.grid((3,), (3,)).field("u")
             job.launch(model.set_up, 0)
-            job.wait()
-            Path(second_name).write_text("2")
+            save(harmed, job)
+            shell(f"echo 2 >{second_name}")
             lose_workers(harmed, job)
             job.launch(model.step, write(u))
             return u.fetch().tolist()
@@ -106,7 +114,7 @@ def test_so_must_a_link_to_a_folder(harmed, model):  # noqa: F811
     with refusal, stencil.Job(cluster=harmed.folder) as job:
         u = job.grid((3,), (3,)).field("u")
         job.launch(model.set_up, 0)
-        job.wait()
+        save(harmed, job)
         shell("ln -sfn 2 in")
         lose_workers(harmed, job)
         job.launch(model.step, write(u))
@@ -125,7 +133,7 @@ def test_so_does_a_set_up_function_in_python(harmed):  # noqa: F811
         u = job.grid((3,), (3,)).field("u")
         job.setup(set_up)
         job.launch(step, write(u))
-        job.wait()
+        save(harmed, job)
         shell("echo 5 | tee rate.txt >>report.txt")
         lose_workers(harmed, job)
         job.launch(step, write(u))

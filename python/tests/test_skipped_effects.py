@@ -30,23 +30,6 @@ print("from", steps[0], "found", *sorted({{*map(int, {})}}))
 """
 WHOLE = "found 0 1 2 3 4 5"
 LINES = "log.close() or open('log').read().split()"
-NETCDF = """
-import netCDF4
-if not os.path.exists("a.nc"):
-    with netCDF4.Dataset("a.nc", "w") as file:
-        file.createVariable("x", "i4", [file.createDimension("time").name])
-file = netCDF4.Dataset("a.nc", "a")
-"""
-HDF5 = """
-import h5py
-if not os.path.exists("a.h5"):
-    h5py.File("a.h5", "w").close()
-file = h5py.File("a.h5", "a")
-"""
-SQLITE = (
-    "import sqlite3; db = sqlite3.connect('db'); db.execute('create table if not exists a (b)')"
-)
-ROWS = "[it for it, in db.execute('select b from a')]"
 SLOW = """
 import threading
 
@@ -79,13 +62,6 @@ end subroutine
 """
 FLUSHED = {
     "text": ("log = open('log', 'a')", "print(step, file=log)", LINES),
-    "netcdf": (NETCDF, "file['x'][step] = step", "file['x'][:].compressed()"),
-    "hdf5": (HDF5, "file.require_group(str(step))", "file"),
-    "commits": (
-        f"if not os.path.exists('db'): {SQLITE}\n{SQLITE}",
-        "db.execute('insert into a values (?)', [step]); db.commit()",
-        ROWS,
-    ),
     "c": (
         C_STREAM,
         "libc.fputs(b'%d ' % step, ctypes.c_void_p(log))",
@@ -98,7 +74,6 @@ FLUSHED = {
     ),
 }
 WITHHELD = {
-    "a transaction": (SQLITE, "db.execute('insert into a values (?)', [step])", ROWS),
     "`saver`": (SLOW, "threading.Thread(None, save, 'saver', [step]).start()", "finish()"),
     "`ThreadPoolExecutor": (SLOW, "pool.submit(save, step)", "finish()"),
     "cannot flush": (
@@ -211,48 +186,7 @@ def test_a_submitted_script_keeps_the_files_of_its_own_folder(
     assert (tmp_path / "found").read_text() == f"{first} 6 head 0 1 2 3 4 5\n"
 
 
-INPUT = """
-import zarr
-from pathlib import Path
-home = os.path.dirname(os.path.abspath(__file__))
-
-def warm(u):
-    u += {2}
-
-u = begin()
-{0}
-for step in job.steps(6, stencil.State()):
-    if step == 1:
-        job.wait()
-        {1}
-    job.launch(warm, write(u))
-    if step == 3:
-        die()
-print(u.fetch()[0])
-"""
 CLEAR = "shutil.rmtree('in', ignore_errors=True); "
-SUM = "sum(map(float, Path(home, 'in').read_text().split()))"
-RESET_INPUTS = {
-    "zarr": (
-        "zarr.save_array('f.zarr', np.zeros(4), mode='w')",
-        "zarr.open_array('f.zarr', mode='r+')[:] = 1",
-        "1 + zarr.open_array('f.zarr', mode='r')[0]",
-    ),
-    "flag": ("Path('ash').unlink(True)", "Path('ash').touch()", "1 + os.path.exists('ash')"),
-    "asked": (
-        "os.path.exists('ash') and os.remove('ash')",
-        "Path('ash').touch()",
-        "1 + os.path.exists('ash')",
-    ),
-    "listed": (CLEAR + "os.mkdir('in')", "Path('in/a').touch()", "1 + len(os.listdir('in'))"),
-    "staged": (
-        CLEAR + "os.mkdir('new'); Path('new/a').write_text('1'); os.rename('new', 'in')",
-        "Path('in/a').write_text('2')",
-        "float(Path('in/a').read_text())",
-    ),
-    "folder": ("os.makedirs('in', exist_ok=True)", "os.rmdir('in')", "2 - os.path.exists('in')"),
-    "grown": ("Path('in').write_text('1')", "with open('in', 'a') as it: it.write(' 1')", SUM),
-}
 
 
 def export(cluster: Cluster, folder: Path) -> list[str | Path]:
@@ -269,30 +203,6 @@ def go_on(cluster: Cluster, folder: Path, options: list[str | Path], where: Path
     return said.strip()
 
 
-@pytest.mark.parametrize("kind", RESET_INPUTS)
-def test_a_resume_has_the_input_that_its_loop_had_changed(
-    drive: Drive,  # noqa: F811
-    cluster: Cluster,
-    tmp_path: Path,
-    kind: str,
-) -> None:
-    drive("run", INPUT.format(*RESET_INPUTS[kind]), "die", code=9)
-    assert go_on(cluster, tmp_path, export(cluster, tmp_path), tmp_path) == "11.0"
-
-
-@pytest.mark.parametrize("is_resumed", [False, True])
-def test_an_input_with_a_full_path_is_put_back_from_another_folder(
-    drive: Drive,  # noqa: F811
-    cluster: Cluster,
-    tmp_path: Path,
-    is_resumed: bool,
-) -> None:
-    rewrite = "Path(home, 'in').write_text('%d')"
-    drive("run", INPUT.format(rewrite % 1, rewrite % 2, SUM), "die", code=9)
-    options = export(cluster, tmp_path) if is_resumed else []
-    assert go_on(cluster, tmp_path, options, tmp_path / "other") == "11.0"
-
-
 @pytest.mark.parametrize("is_resumed", [False, True])
 def test_files_with_relative_paths_follow_to_another_folder(
     drive: Drive,  # noqa: F811
@@ -306,18 +216,6 @@ def test_files_with_relative_paths_follow_to_another_folder(
     options = export(cluster, tmp_path) if is_resumed else []
     assert go_on(cluster, tmp_path, options, tmp_path / "other").endswith(WHOLE)
     assert (tmp_path / "other/log").read_text().split() == ["head", *"012345"]
-
-
-@pytest.mark.parametrize("kind", ["flag", "listed"])
-def test_a_rerun_that_is_denied_its_clearing_leaves_the_job_unharmed(
-    drive: Drive,  # noqa: F811
-    kind: str,
-) -> None:
-    clear, *rest = RESET_INPUTS[kind]
-    script = INPUT.format(f"if not is_mended: {clear}", *rest)
-    drive("run", script, "die", code=9)
-    assert "may not remove or overwrite" in drive("run", script, code=3 if kind == "flag" else 1)[1]
-    assert drive("run", script, "mended")[0] == "11.0"
 
 
 @pytest.mark.parametrize("clear", [CLEAR, "os.system('rm -rf in'); "])

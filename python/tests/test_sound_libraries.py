@@ -60,7 +60,7 @@ def test_a_call_that_sets_nothing_runs_in_every_partition(job: stencil.Job) -> N
     job.graph(8)
     for partition in range(8):
         job.launch(note, partition)
-    job.wait()
+    job.finish()
     assert "".join(sorted(Path("log").read_text().split())) == "01234567"
 
 

@@ -34,4 +34,9 @@ def test_only_a_task_that_changes_a_file_syncs(tmp_path: Path, mode: str) -> Non
     synced = re.findall(r"\(\d+<(.*?)>", (tmp_path / "calls").read_text())
     for_files = [it for it in synced if ".stencil-undo" in it or it.startswith(str(work))]
     assert synced, "the controller's own syncs were not seen"
-    assert for_files.count(str(work / "data")) >= 3 if mode == "w" else not for_files
+    assert (
+        sum(it.startswith(f"{work}/.stencil-draft") for it in for_files) >= 3
+        if mode == "w"
+        else not for_files
+    )
+    assert for_files.count(str(work)) >= 3 * (mode == "w")

@@ -2,60 +2,40 @@
 
 import ctypes.util
 import functools
-import glob
 import os
 import shutil
 import signal
 import subprocess
 import tempfile
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-import netCDF4
 import numpy as np
 import pytest
 from support import Cluster, is_running, wait_for
-from test_restart import abandon
 
 import stencil
 from stencil import TASK, write
-from stencil._shipping import files
 
 NATIVE = {
-    "k.f90": """
-integer(c_int) function in_fortran(task) bind(C)
-  use stencil
-  type(stencil_task) :: task
-  integer :: last
-  open(10, file="log", position="append")
-  write(10, "(I1)") task%iteration
-  backspace(10)
-  read(10, *) last
-  close(10)
-  in_fortran = STENCIL_OK
-end function
-""",
     "k.c": """
 #include <stdio.h>
 #include <stdlib.h>
 #include <unistd.h>
 #include <stencil.h>
 int run_script(stencil_task *task) { return system("sh script") ? 1 : STENCIL_OK; }
-int in_c(stencil_task *task) {
-  FILE *file = fopen("log", "r+");
-  if (!file || fgetc(file) != 'x' || fseek(file, 0, SEEK_END)) return 1;
-  return fprintf(file, "%ld\\n", (long)task->iteration) < 0 || fclose(file) ? 1 : STENCIL_OK;
-}
 int count(stencil_task *task) {
   int calls = 0;
-  FILE *file = fopen("count", "r");
+  char name[32];
+  sprintf(name, "count%ld", (long)task->iteration - 1);
+  FILE *file = fopen(name, "r");
   if (file && (fscanf(file, "%d", &calls) != 1 || fclose(file))) return 1;
   *(double *)stencil_write(task, 0, STENCIL_F64, 1).data += ++calls;
   file = fopen("draft", "w");
   fprintf(file, "%d", calls);
-  return fclose(file) || rename("draft", "count") ? 1 : STENCIL_OK;
+  sprintf(name, "count%ld", (long)task->iteration);
+  return fclose(file) || rename("draft", name) ? 1 : STENCIL_OK;
 }
 int count_twice(stencil_task *task) {
   static int calls;
@@ -68,7 +48,7 @@ int count_when_told(stencil_task *task) {
   fprintf(first, "%d %d", getpid(), getppid());
   fclose(first);
   while (access(".stencil-go", F_OK)) usleep(1000);
-  FILE *file = fopen("count", "r+");
+  FILE *file = fopen("count0", "w");
   if (file) fputs("9", file), fclose(file);
   return fclose(fopen(".stencil-tried", "w")) || !file ? 1 : STENCIL_OK;
 }
@@ -100,14 +80,6 @@ def in_own_folder(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
 
 
-@pytest.fixture(autouse=True)
-def with_no_compiled_code(monkeypatch):
-    """A driver that has any saves after each writer, which would leave nothing to replay."""
-    files.listen()
-    monkeypatch.setattr(files, "_has_unheard_code", False)
-    monkeypatch.setattr(files, "_note_unheard_code", lambda: None)
-
-
 @pytest.fixture(scope="module")
 def native(tmp_path_factory):
     folder = tmp_path_factory.mktemp("native")
@@ -129,137 +101,10 @@ def lose_workers(cluster, job):
             os.kill(pid, signal.SIGKILL)
         wait_for(lambda: len(cluster.events(name, "resumed")) > before)
 
-    # The driver's own thread would save a checkpoint before it started a program.
+    # The driver's own thread would wait for its tasks before it started a program.
     name = job.name
     with ThreadPoolExecutor() as pool:
         pool.submit(lose).result()
-
-
-def copies_of(name, kind="undo"):
-    pattern = f".stencil-{kind}-*/*/*/{name}"
-    return {at / it for at in Path.cwd().parents for it in glob.glob(pattern, root_dir=at)}
-
-
-def test_a_replay_starts_from_the_files_of_its_checkpoint(harmed, native):
-    subprocess.run(
-        ["cc", "-static", "-xc", "-", "-oadd"], input=STATIC_PROGRAM.encode(), check=True
-    )
-    Path("sum.txt").write_text("0")
-    with netCDF4.Dataset("sum.nc", "w") as dataset:
-        dataset.createVariable("sum", "f8")[...] = 0
-
-    def update(u, task):
-        with netCDF4.Dataset("sum.nc", "r+") as dataset:
-            dataset["sum"][...] += 1
-        stencil.uses("sum.txt")
-        subprocess.run("./add", check=True)
-        os.mkdir("next")
-        Path("next/step").write_text(str(task.iteration))
-        os.renames("next", f"steps/{task.iteration}")
-        u += len(os.listdir("steps"))
-
-    others = copies_of("sum.nc")
-    with stencil.Job(cluster=harmed.folder, checkpoint_every=3600) as job:
-        u = job.grid((1,), (1,)).field("u")
-        for step in job.steps(4):
-            job.launch(update, write(u), TASK)
-            job.launch(native.count, write(u))
-            if step in (1, 2):
-                float(u.sum())
-                lose_workers(harmed, job)
-        assert u.fetch().tolist() == [20]
-        copies = copies_of("sum.nc") - others
-        assert copies
-    with netCDF4.Dataset("sum.nc") as dataset:
-        assert dataset["sum"][...] == 4
-    assert [Path(it).read_text() for it in ("sum.txt", "count", "steps/1/step")] == [*"441"]
-    wait_for(lambda: not any(it.exists() for it in copies))
-
-
-def test_a_replay_has_the_folders_and_links_of_its_checkpoint(harmed):
-    os.system("mkdir 1 2 work; echo 1 >1/rate; echo 20 >2/rate; ln -s 1 current")
-
-    def advance(u):
-        Path("work/rate").write_text(Path("current/rate").read_text())
-        u += float(Path("work/rate").read_text())
-        os.system("rm -r work; ln -sfn 2 current")
-
-    with stencil.Job(cluster=harmed.folder, checkpoint_every=3600) as job:
-        job.launch(advance, write(u := job.grid((1,), (1,)).field("u")))
-        lose_workers(harmed, job)
-        assert u.fetch().tolist() == [1]
-
-
-def test_a_rollback_spares_a_linked_file_and_keeps_permissions(harmed):
-    os.system("echo 1 >rate; echo 20 >other; mkdir -m 700 own; echo >own/a; chmod 666 own/a")
-
-    def advance(u):
-        u += int(Path("rate").read_text()) + sum(os.stat(it).st_mode for it in ("own", "own/a"))
-        os.system("rm -r own; ln -f other rate")
-
-    with stencil.Job(cluster=harmed.folder, checkpoint_every=3600) as job:
-        job.launch(advance, write(u := job.grid((1,), (1,)).field("u")))
-        lose_workers(harmed, job)
-        assert u.fetch().tolist() == [1 + 0o40700 + 0o100666]
-    assert Path("other").read_text() == "20\n"
-
-
-def test_a_rollback_keeps_what_someone_else_has_written(harmed):
-    def count():
-        Path("sum").write_text(str(int(Path("sum").read_text()) + 1))
-
-    Path("sum").write_text("0")
-    editor = subprocess.Popen(["sh", "-c", "read text; echo $text >sum"], stdin=subprocess.PIPE)
-    with stencil.Job(cluster=harmed.folder, checkpoint_every=3600) as job:
-        u = job.grid((1,), (1,)).field("u")
-        job.launch(count)
-        editor.communicate(os.getcwdb())
-        lose_workers(harmed, job)
-        u.fetch()
-    assert Path("sum").read_text() == "1"
-    [kept] = [it for it in copies_of("sum", "kept") if it.read_text().strip() == os.getcwd()]
-    shutil.rmtree(kept.parents[2])
-
-
-def test_a_job_that_is_cancelled_in_a_replay_loses_no_file_and_leaves_no_copies(harmed):
-    os.system("mkdir in done; echo 1 >in/only")
-
-    def look():
-        os.listdir("done")
-        if os.path.exists(".stencil-slow"):
-            Path(".stencil-reached").touch()
-            time.sleep(60)
-
-    others = copies_of("only")
-    with ThreadPoolExecutor() as pool:
-        job = stencil.Job(cluster=harmed.folder, checkpoint_every=3600)
-        job.graph(1)
-        job.launch(look)
-        job.launch(lambda: os.rename("in/only", "done/only"))
-        Path(".stencil-slow").touch()
-        copies = pool.submit(copies_of, "only").result() - others
-        assert copies
-        lose_workers(harmed, job)
-        wait_for(Path(".stencil-reached").exists)
-        pool.submit(harmed.run, "cancel", job.name).result()
-        abandon(job)
-    wait_for(lambda: not any(it.parents[2].exists() for it in copies))
-    assert [it.read_text() for it in Path().glob("*/only")] == ["1\n"]
-
-
-def test_the_driver_may_point_a_link_at_another_folder(harmed):
-    os.system("mkdir 1 2; echo 1 >1/rate; echo 20 >2/rate; ln -s 1 current")
-
-    def add(u):
-        u += float(Path("current/rate").read_text())
-
-    with stencil.Job(cluster=harmed.folder, checkpoint_every=3600) as job:
-        job.launch(add, write(u := job.grid((1,), (1,)).field("u")))
-        os.remove("current")
-        os.symlink("2", "current")
-        lose_workers(harmed, job)
-        job.launch(add, write(u))
-        assert u.fetch().tolist() == [21]
 
 
 @pytest.mark.parametrize("language", ["c", "python"])
@@ -320,7 +165,8 @@ def test_a_worker_that_wakes_after_it_was_replaced_begins_no_change(own_cluster,
         finally:
             for pid in paused:
                 os.kill(pid, signal.SIGCONT)
-        assert Path("count").read_text() == "1"
+        assert Path("count0").read_text() == "1"
+        job.end_iteration()
         job.launch(native.count, write(u))
         assert u.fetch().tolist() == [3]
 
@@ -336,12 +182,37 @@ def test_a_static_program_must_be_declared():
         job.launch(lambda: os.system("env -i ./add") or None)
 
 
+def test_it_may_write_only_in_a_folder_of_the_tasks_own(venue):
+    def in_place():
+        stencil.uses("sum.txt")
+        subprocess.run("./add", check=True)
+
+    def in_own_folder():
+        with tempfile.TemporaryDirectory() as folder:
+            stencil.uses(shutil.copy("sum.txt", folder))
+            subprocess.run(os.path.abspath("add"), cwd=folder, check=True)
+            shutil.copy(f"{folder}/sum.txt", "next.txt")
+
+    def run(kernel):
+        with stencil.Job(**venue) as job:
+            job.graph(1)
+            job.launch(kernel)
+
+    subprocess.run(
+        ["cc", "-static", "-xc", "-", "-oadd"], input=STATIC_PROGRAM.encode(), check=True
+    )
+    Path("sum.txt").write_text("0")
+    with pytest.raises(stencil.JobFailed, match="TemporaryDirectory"):
+        run(in_place)
+    run(in_own_folder)
+    assert [Path(it).read_text() for it in ("sum.txt", "next.txt")] == ["0", "1"]
+
+
 def test_a_native_kernel_that_opens_nothing_works_in_the_drivers_folder(job):
-    source = """#include <stdio.h>
+    source = """#include <sys/stat.h>
     #include <stencil.h>
-    int k() { return rename("a", "b") ? 1 : STENCIL_OK; }"""
-    for name in "k.c", "a":
-        Path(name).write_text(source)
+    int k() { return mkdir("b", 0700) ? 1 : STENCIL_OK; }"""
+    Path("k.c").write_text(source)
     job.launch(stencil.build("k.c").k, job.grid((1,), (1,)).field("u"))
     assert Path("b").exists()
 
@@ -397,18 +268,7 @@ def test_parts_of_automatic_tiles_write_no_files():
     assert np.load("tile_1.npy").shape == (32, 64)
 
 
-@pytest.mark.parametrize("kernel", ["in_c", "in_fortran"])
-def test_an_audit_does_not_change_a_large_file(native, kernel):
-    Path("log").write_text("x" * (17 << 20) + "\n")
-    with stencil.Job(reference=True) as job:
-        u = job.grid((4,), (1,)).field("u")
-        for _ in job.steps(5):
-            job.launch(getattr(native, kernel), u)
-    assert Path("log").read_text().split()[1:] == [*"01234"]
-    os.remove("log")
-
-
-def test_an_audit_finds_state_in_a_kernel_that_updates_a_file(native):
+def test_an_audit_finds_state_in_a_kernel_that_writes_a_file(native):
     with (
         pytest.raises(stencil.JobFailed, match="depends on state"),
         stencil.Job(reference=True) as job,

@@ -1,4 +1,4 @@
-"""A script that is run again does not begin a new job unawares, over what its last one changed."""
+"""A script that is run again does not begin a new job unawares, if its last one has failed."""
 
 import os
 import signal
@@ -7,8 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from support import Cluster, wait_for
 from test_driver_files import drive  # noqa: F401
-
-import stencil
 
 SCRIPT = """
 def read(u):
@@ -35,14 +33,14 @@ if "slow" in sys.argv:
 u = begin(checkpoint_every=3600, driver_grace=3600)
 job.launch(read, write(u))
 total = int(u.fetch()[0])
-# Another thread, like compiled code, does not wait for a checkpoint.
-ThreadPoolExecutor().submit(lambda: %s).result()
+# It stands for somebody's edit.
+with stencil._shipping.files.unobserved():
+    %s
 if "die" in sys.argv:
     os._exit(9)
 print(total)
 """
 UPDATE = SCRIPT % "open('rate', 'r+').write('195')"
-BY_TASK = (SCRIPT % "None").replace('"rate")', '"rate"); open("rate", "a").write("0")')
 
 
 @pytest.fixture(scope="module")
@@ -81,25 +79,6 @@ def test_any_change_and_any_failure_count(drive, cluster, tmp_path, rate, mode, 
     drive("run", script, "die", code=9)
     fail_by_rollback(cluster, tmp_path.name)
     assert "has failed since" in drive("run", script, code=3)[1]
-    rate.write_text("100")
-    assert drive("run", script)[0] == "100"
-
-
-def test_a_job_fails_after_its_rerun_was_refused(drive, cluster, tmp_path):  # noqa: F811
-    drive("run", UPDATE, "die", code=9)
-    assert "can continue the job" in drive("run", UPDATE, code=3)[1]
-    fail_by_rollback(cluster, tmp_path.name)
-    assert "has failed since" in drive("run", UPDATE, code=3)[1]
-
-
-@pytest.mark.parametrize("script", [UPDATE, BY_TASK], ids=["driver", "task"])
-def test_a_job_that_changed_a_file_is_forgotten(drive, cluster, tmp_path, rate, script):  # noqa: F811
-    drive("run", script, "die", code=9)
-    cluster.run("cancel", tmp_path.name)
-    while cluster.job(tmp_path.name):
-        for _ in range(65):
-            stencil.Job(cluster=cluster.folder).finish()
-    assert "has forgotten" in drive("run", script, code=3)[1]
     rate.write_text("100")
     assert drive("run", script)[0] == "100"
 

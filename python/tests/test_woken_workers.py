@@ -3,8 +3,6 @@
 import os
 import shutil
 import signal
-import subprocess
-import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -13,7 +11,7 @@ from typing import Any
 
 import pytest
 from support import Cluster, is_running, start, wait_for
-from test_task_files import STATIC_PROGRAM, copies_of, in_own_folder, with_no_compiled_code  # noqa: F401
+from test_task_files import in_own_folder  # noqa: F401
 
 import stencil
 from stencil import write
@@ -37,7 +35,7 @@ static void be_paused(void) {
   await(".stencil-go");
 }
 static int put(const char *name, const char *digit) {
-  int file = open(name, O_WRONLY);
+  int file = open(name, O_WRONLY | O_TRUNC);
   return write(file, digit, 1) != 1 || close(file) ? 1 : STENCIL_OK;
 }
 static int get(const char *name) {
@@ -48,13 +46,13 @@ static int get(const char *name) {
 int finish_changes(stencil_task *task) {
   if (!mark(".stencil-first"))
     return put("open", "1"), put("mapped", "1"), put("allowed", "1"), put("program", "1");
-  int file = open("open", O_WRONLY);
-  char *map = mmap(NULL, 1, PROT_WRITE, MAP_SHARED, open("mapped", O_RDWR), 0);
+  int file = open("open", O_WRONLY | O_TRUNC), mapped = open("mapped", O_RDWR | O_TRUNC);
+  char *map = ftruncate(mapped, 1) ? NULL : mmap(NULL, 1, PROT_WRITE, MAP_SHARED, mapped, 0);
   // The opening is allowed now, and made only by `posix_spawn`.
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_addopen(&actions, 1, "allowed", O_WRONLY | O_TRUNC, 0);
-  FILE *program = popen("exec 3<>program; : >.stencil-opened; read go; printf 9 >&3", "w");
+  FILE *program = popen("exec 3>program; : >.stencil-opened; read go; printf 9 >&3", "w");
   await(".stencil-opened");
   be_paused();
   *map = '9';
@@ -218,37 +216,8 @@ def test_no_change_begins_after_the_job_has_ended(
     with stencil.Job(cluster=own_cluster.folder, checkpoint_every=3600) as job:
         job.launch(kernels.begin_changes, write(u := job.grid((1,), (1,)).field("u")))
         u.fetch()
-        [store] = [it.parents[2] for it in copies_of("sum") if is_copy_from_here(it)]
+        [store] = {it.readlink() for it in own_cluster.folder.glob("*/undo/*")}
     wait_for(lambda: not store.exists())
     machine.wake_worker()
     assert [it for it in ("sum", "moved", "made", store) if os.path.exists(it)] == ["sum"]
     assert Path("sum").read_text() == "1"
-
-
-def test_a_lost_task_starts_no_static_program(own_cluster: Cluster, machine: Machine) -> None:
-    def add() -> None:
-        if is_first := not os.path.exists(".stencil-pids"):
-            node = Path(f"/proc/{os.getppid()}/stat").read_text().rsplit(")")[-1].split()[1]
-            Path(".stencil-pids").write_text(f"{os.getppid()} {node}")
-            while not os.path.exists(".stencil-go"):
-                time.sleep(0.001)
-        stencil.uses("sum.txt")
-        os.system("./add")
-        if is_first:
-            Path(".stencil-tried").touch()
-
-    build = ["cc", "-static", "-xc", "-", "-oadd"]
-    subprocess.run(build, input=STATIC_PROGRAM.encode(), check=True)
-    Path("sum.txt").write_text("0")
-    with stencil.Job(cluster=own_cluster.folder) as job:
-        job.graph(1)
-        job.launch(add)
-    machine.wake_worker()
-    assert Path("sum.txt").read_text() == "1"
-
-
-def is_copy_from_here(copy: Path) -> bool:
-    """Other tests' jobs keep copies beside this one's, and may delete them at any moment."""
-    with suppress(FileNotFoundError):
-        return os.getcwdb() + b"/" in copy.read_bytes()
-    return False

@@ -42,16 +42,16 @@ def count(job, x, rate, steps, path=None):
     print("result", *np.unique(x.fetch()))
 
 
-def carry(task, x, folder):
-    with open(f"{folder}/tally-{task.partition}", "r+") as file:
+def carry(task, x, step, folder):
+    with open(f"{folder}/tally-{task.partition}-{step}") as file:
         x[...] = total = int(file.read()) + 1
-        file.seek(0)
+    with open(f"{folder}/tally-{task.partition}-{step + 1}", "w") as file:
         file.write(str(total))
 
 
 def tally(job, x, folder, steps):
-    for _ in job.steps(int(steps), stencil.State()):
-        job.launch(functools.partial(carry, folder=folder), stencil.TASK, write(x))
+    for step in job.steps(int(steps), stencil.State()):
+        job.launch(functools.partial(carry, folder=folder), stencil.TASK, write(x), step)
         time.sleep(0.04)
     print("result", *np.unique(x.fetch()))
 

@@ -218,7 +218,7 @@ class Trials:
         """Tasks count their steps in files, and go on beyond an export, which is then resumed."""
         (files := self.lab.folder / "shared" / name).mkdir()
         for partition in range(4):
-            (files / f"tally-{partition}").write_text("0")
+            (files / f"tally-{partition}-0").write_text("0")
         driver = self.start(name, ["tally", files, 10**6])
         try:
             export, iteration = self.export(name, 6)

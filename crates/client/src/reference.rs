@@ -1,6 +1,6 @@
 //! The reference run as a job's backend.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use stencil_model::*;
@@ -23,6 +23,7 @@ pub struct ReferenceBackend {
     saved: Option<(Saved, RestartPoint)>,
     /// What kernels and set-up calls have done with files.
     files: FileNews,
+    paths: BTreeMap<String, TaskUses>,
 }
 
 impl ReferenceBackend {
@@ -38,8 +39,8 @@ impl ReferenceBackend {
         lag: usize,
         saved: Option<(Saved, RestartPoint)>,
     ) -> Self {
-        let (monitor, interrupter, held, files) = Default::default();
-        Self { reference, failure: None, monitor, interrupter, held, lag, saved, files }
+        let (monitor, interrupter, held, files, paths) = Default::default();
+        Self { reference, failure: None, monitor, interrupter, held, lag, saved, files, paths }
     }
 
     /// Runs held statements until the job is `far_enough`, or has failed.
@@ -98,9 +99,15 @@ impl Backend for ReferenceBackend {
         if uses.is_empty() {
             return Vec::new();
         }
-        let changed = TaskUses { changed: Some(0), ..TaskUses::default() };
-        let paths = uses.into_iter().filter(|it| KernelFiles::of(it).changes);
-        vec![FileNews { paths: paths.map(|it| (it.path, changed)).collect(), ..files.clone() }]
+        for used in &uses {
+            let (does, all) =
+                (KernelFiles::of(used), self.paths.entry(used.path.clone()).or_default());
+            all.is_read |= does.reads;
+            all.is_log = does.changes && !does.writes || all.is_log && !does.changes;
+            all.changed = all.changed.or(does.changes.then_some(0));
+        }
+        let paths = uses.into_iter().map(|it| (it.path.clone(), self.paths[&it.path]));
+        vec![FileNews { paths: paths.collect(), ..files.clone() }]
     }
 
     fn fail(&mut self, reason: String) {

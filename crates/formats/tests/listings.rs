@@ -14,12 +14,11 @@ const PRIVATE_CRATES: [&str; 8] =
     ["checker", "cli", "dashboard", "faults", "programs", "python", "sim", "workloads"];
 const TEST_MODULES: [&str; 3] = ["bench", "fuzzing", "tests"];
 /// These are stored without their format's number, in records, pieces of code and files.
-const UNTAGGED: [(&str, &str); 7] = [
+const UNTAGGED: [(&str, &str); 6] = [
     ("kernels", "Bundle"),
     ("kernels", "KeptFiles"),
     ("kernels", "NativeConfig"),
     ("kernels", "Signature"),
-    ("kernels", "Trailer"),
     ("model", "Statement"),
     ("protocol", "Variables"),
 ];

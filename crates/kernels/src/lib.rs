@@ -28,8 +28,8 @@ use stencil_model::{
 #[cfg(fuzzing)]
 pub use files::fuzzing;
 pub use files::{
-    AttemptCheck, FileRequest, KeptFiles, check_attempts_with, delete_copies, is_current, is_over,
-    list_copies_in, mark_copies_as_of, mark_store, store_of_marks,
+    AttemptCheck, FileRequest, IS_READ_BY_SCRIPT, KeptFiles, check_attempts_with, delete_copies,
+    is_current, is_over, list_copies_in, mark_copies_as_of, mark_store, store_of_marks,
 };
 pub use native::{Bundle, DriverContext, NativeConfig, SetupCall, instruction_levels};
 pub use platform::Platform;
@@ -156,18 +156,18 @@ impl KernelLoader for Loader {
         self.libraries.close();
     }
 
-    fn survives_rollback(&self, attempt: u32) -> bool {
-        self.files.survives_rollback(attempt)
+    fn survives_rollback(&self, _: u32) -> bool {
+        !self.files.has_drafts.load(std::sync::atomic::Ordering::Relaxed)
     }
 
-    fn begin_attempt(&self, attempt: u32, undoing: &Undoing, umask: Option<&Umask>) {
+    fn begin_attempt(&self, _: u32, undoing: &Undoing, umask: Option<&Umask>) {
         // A worker has one job at a time, whose hosts and programs inherit this.
         stencil_paths::umask::adopt(umask);
-        self.files.begin_attempt(attempt, undoing);
+        self.files.begin_attempt(undoing.committed);
     }
 
     fn protect_from_set_up(&self, results: &stencil_model::results::ExportedResults) {
-        self.files.protect_from_set_up(results);
+        self.files.exported_results.lock().clone_from(results);
     }
 
     fn forget(&self, job: u64) {

@@ -108,9 +108,63 @@ pub struct FileUse {
     pub left: Option<Version>,
     /// The key of the set-up call that used it, if the task's own kernel did not.
     pub set_up: Option<u64>,
-    /// What was there before, if a rollback would undo the task's changes.
+    /// What was there before. Only workers of formats 4 and 5 reported it.
     #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
     pub prior: Option<Prior>,
+    /// Whether the task was held to the rule that a name which the job has read never changes.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub is_write_once: bool,
+}
+
+/// How a task or a script would break the rule for files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Breach {
+    /// It changes or renames a file without writing it whole.
+    Updates,
+    /// A task removes what it has not made.
+    Removes,
+    /// It changes a name that the job has read.
+    ChangesRead,
+    /// It makes or removes a name in a folder that the job has listed.
+    ChangesListed,
+    /// A task replaces a log, which other processes may have open.
+    ReplacesLog,
+    /// It reads a log.
+    ReadsLog,
+}
+
+impl Breach {
+    /// What is done to `path`, why that is refused, and the remedy.
+    pub fn at(self, path: &str) -> String {
+        match self {
+            Self::Updates => format!(
+                "changes `{path}` in place or renames it, which work that is run again would do \
+                 twice. Write each file whole, and give each version of a file a name of its own; \
+                 or use `job.output`. In Fortran, open it with status=\"replace\""
+            ),
+            Self::Removes => format!(
+                "removes `{path}`, which a task that is run again would then miss. Let the script \
+                 remove it, or give each version of a file a name of its own"
+            ),
+            Self::ChangesRead => format!(
+                "changes `{path}`, which the job has read or looked for, so work that is run again would find \
+                 another version. Give each version of a file a name of its own, and remove files \
+                 only once the job has ended; or keep the data in a field or a `State`"
+            ),
+            Self::ChangesListed => format!(
+                "makes or removes `{path}` in a folder that the job has listed, so work that is \
+                 run again would find other names. Write to another folder, or open files by name"
+            ),
+            Self::ReplacesLog => format!(
+                "replaces `{path}`, which is a log that other processes may still add to. Only add \
+                 to it, or give each version of a file a name of its own"
+            ),
+            Self::ReadsLog => format!(
+                "reads `{path}`, which is a log, and work that is run again repeats its lines \
+                 there. Read it once the job has ended, or give each step's file a name of its own"
+            ),
+        }
+    }
 }
 
 /// How a path stood before a task, which shows whether a rollback has put it back.
@@ -131,13 +185,16 @@ pub struct Prior {
     pub has_repeats: bool,
 }
 
-/// What an attempt must know to undo its predecessors' changes to files.
+/// What an attempt must know of its predecessors' changes to files.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Undoing {
-    /// The folders in which the job is known to keep notes of changes.
+    /// The folders in which a job of format 4 or 5 kept copies of files.
     pub folders: BTreeSet<String>,
-    /// The files that its script has open.
-    pub held: Vec<String>,
+    /// Unused, but a part of those formats.
+    held: Vec<String>,
+    /// The tasks before this place have published their files.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub committed: u64,
 }
 
 impl FileUse {
@@ -268,6 +325,7 @@ mod tests {
             left: None,
             set_up: None,
             prior: None,
+            is_write_once: true,
         }
     }
 

@@ -39,11 +39,15 @@ pub enum Maker {
 
 /// The makers of an export's results, by absolute path.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ExportedResults(BTreeMap<String, Maker>);
+pub struct ExportedResults {
+    makers: BTreeMap<String, Maker>,
+    /// The earliest job from which the export descends.
+    pub first_job: Option<u64>,
+}
 
 impl FromIterator<(String, Maker)> for ExportedResults {
     fn from_iter<I: IntoIterator<Item = (String, Maker)>>(all: I) -> Self {
-        Self(all.into_iter().collect())
+        Self { makers: all.into_iter().collect(), first_job: None }
     }
 }
 
@@ -57,12 +61,13 @@ impl ExportedResults {
         let counts = |it| it != Maker::Driver && !(it == Maker::DriversLog && is_removal);
         let inside = format!("{path}/");
         self.maker_of(path).is_some_and(counts) && has_data(path)
-            || starting_with(&self.0, &inside).any(|(below, &it)| counts(it) && has_data(below))
+            || starting_with(&self.makers, &inside)
+                .any(|(below, &it)| counts(it) && has_data(below))
     }
 
     /// The exported version of `path`, if the launches of the set-up may write it again.
     pub fn of_set_up(&self, path: &str) -> Option<Version> {
-        match self.0.get(path)? {
+        match self.makers.get(path)? {
             Maker::Tasks { version, is_of_set_up: true, .. } => *version,
             _ => None,
         }
@@ -84,16 +89,17 @@ impl ExportedResults {
         }
     }
 
-    /// Whether `path` is a log of tasks, and is longer than it was at the export.
-    pub fn has_grown(&self, path: &str, len: u64) -> bool {
-        matches!(self.0.get(path), Some(&Maker::Tasks { version: Some(Version::File { len: left }), .. }) if left < len)
+    /// Whether `path` is one of them, which the resume does not make again.
+    pub fn names(&self, path: &str) -> bool {
+        self.maker_of(path).is_some_and(|it| it != Maker::Driver)
     }
 
     fn maker_of(&self, path: &str) -> Option<Maker> {
-        let above = path.rmatch_indices('/').filter_map(|(end, _)| self.0.get(&path[..end.max(1)]));
+        let above =
+            path.rmatch_indices('/').filter_map(|(end, _)| self.makers.get(&path[..end.max(1)]));
         let mut above = above.filter(|it| matches!(it, Maker::Output | Maker::ManyTasks));
-        let named = self.0.get(path).or_else(|| above.next()).copied();
-        named.or_else(|| is_dated(&self.0, path, &Maker::Output).then_some(Maker::Output))
+        let named = self.makers.get(path).or_else(|| above.next()).copied();
+        named.or_else(|| is_dated(&self.makers, path, &Maker::Output).then_some(Maker::Output))
     }
 }
 

@@ -2,15 +2,11 @@
 // and to find those that a task leaves open.
 #include "internal.h"
 
-#include <stdio_ext.h>
 #include <sys/mman.h>
 #include <sys/uio.h>
-#include <time.h>
 
 // Linux's default limit. Only the pages that are used take any memory.
 enum { DESCRIPTORS_MAX = 1 << 20, PAGE_LENGTH = 256 };
-// A task that has not asked for so long may have been paused, and its attempt may be over.
-enum { ANSWER_AGE_MAX_MS = 100 };
 
 static struct descriptor *pages[DESCRIPTORS_MAX / PAGE_LENGTH];
 // No descriptor from this one on has ever been tracked.
@@ -45,13 +41,6 @@ static void forget(int file) {
     if (it && !is_borrowing_memory()) it->state = UNTRACKED;
 }
 
-// It counts the time for which the machine was suspended.
-static int64_t now_ms(void) {
-    struct timespec now = {0};
-    clock_gettime(CLOCK_BOOTTIME, &now);
-    return now.tv_sec * 1000LL + now.tv_nsec / 1000000;
-}
-
 struct descriptor *track(int file, enum state state) {
     struct stat status;
     forget(file);
@@ -60,20 +49,13 @@ struct descriptor *track(int file, enum state state) {
         return NULL;
     struct descriptor *it = make_entry(file);
     *it = (struct descriptor){.is_unread = state == UNWRITTEN,
-                              .appends = state == LOG,
                               .owner = current_owner(),
                               .opening = __atomic_add_fetch(&openings, 1, __ATOMIC_RELAXED),
-                              .asked_ms = now_ms(),
                               .device = status.st_dev,
                               .inode = status.st_ino,
                               .first_length = status.st_size};
     __atomic_store_n(&it->state, state, __ATOMIC_RELEASE);
     return it;
-}
-
-void set_stream(struct descriptor *it, FILE *stream) {
-    it->stream = stream;
-    if (stream && it->appends) it->flushed_offset = syscall(SYS_lseek, fileno(stream), 0L, SEEK_CUR);
 }
 
 // Whether the descriptor still leads to its file, and that still has a name.
@@ -97,13 +79,13 @@ static bool reopen(int file, const struct descriptor *it, const char *path) {
     return true;
 }
 
-__attribute__((noinline)) static bool note_update(int file, struct descriptor *it) {
+__attribute__((noinline)) static bool note_update(int file, struct descriptor *it, enum kind kind) {
     struct path own, room;
     const char *path = own.text;
     if (!observer_address() || !is_current(file, it) || !path_of_descriptor(file, &own)) return true;
-    if (!note(UPDATE, AT_FDCWD, &path, &room)) return false;
+    if (!note(kind, AT_FDCWD, &path, &room)) return false;
     if (path != own.text && !reopen(file, it, path)) return false;
-    bool is_unread = it->is_unread;
+    bool is_unread = it->is_unread && kind != EMPTY;
     track(file, WRITTEN);
     it->is_unread = is_unread;
     return true;
@@ -130,106 +112,17 @@ static void stop_appending(int file, struct descriptor *it) {
     it->state = UNWRITTEN;
 }
 
-// Makes a descriptor lead to the file at `path`.
-static void divert(int file, struct descriptor *it, const char *path) {
-    struct stat status;
-    if (!reopen(file, it, path) || syscall(SYS_fstat, file, &status)) return;
-    it->device = status.st_dev;
-    it->inode = status.st_ino;
-}
-
-// Lets the observer note where a log ends, before a task first adds to it.
-__attribute__((noinline)) static void announce(int file, struct descriptor *it) {
-    static const char deleted[] = " (deleted)";
-    struct path path;
-    if (!observer_address() || it->owner != current_owner() || !path_of_descriptor(file, &path))
-        return;
-    int saved = errno;
-    size_t length = strlen(path.text), ending = sizeof deleted - 1;
-    if (!is_current(file, it)) {
-        // A file with no name that can be read is someone's work file.
-        bool is_write_only = (syscall(SYS_fcntl, file, F_GETFL) & O_ACCMODE) == O_WRONLY;
-        if (!is_write_only && !it->is_fortran_log) return;
-        if (length < ending || strcmp(path.text + length - ending, deleted)) return;
-        path.text[length - ending] = 0;
-    }
-    // The C library's own writes pass no replacement.
-    if (it->is_reported && syscall(SYS_lseek, file, 0L, SEEK_CUR) != it->reported_offset &&
-        it->stream)
-        tell(HELD_LOG, path.text);
-    bool may_add = may_add_to(path.text);
-    if (!is_borrowing_memory()) {
-        it->is_announced = true;
-        it->asked_ms = now_ms();
-        // A rollback may have replaced a log that was opened as its kernel was loaded.
-        if (!may_add || !is_current(file, it)) divert(file, it, may_add ? path.text : "/dev/null");
-    }
-    errno = saved;
-}
-
-// If the task's attempt is over, its writes go to a private copy from now on, or nowhere.
-__attribute__((noinline)) static void ask_again(int file, struct descriptor *it) {
-    struct path own, room;
-    const char *path = own.text;
-    if (!is_observer_required() || it->owner != current_owner() || is_borrowing_memory()) return;
-    int saved = errno;
-    if (is_current(file, it) && path_of_descriptor(file, &own) && !may_add_to(path)) {
-        bool has_copy = !it->appends && note(UPDATE, AT_FDCWD, &path, &room) && path != own.text;
-        divert(file, it, has_copy ? path : "/dev/null");
-    }
-    it->asked_ms = now_ms();
-    errno = saved;
-}
-
-static void ask_if_stale(int file, struct descriptor *it) {
-    bool has_asked = it && (it->state == WRITTEN || it->is_announced);
-    if (has_asked && now_ms() - it->asked_ms > ANSWER_AGE_MAX_MS) ask_again(file, it);
-}
-
 static bool may_write(int file) {
     struct descriptor *it = find(file);
-    ask_if_stale(file, it);
-    if (it && it->state == LOG && !it->is_announced) {
+    if (it && it->is_fortran_log && !it->has_written) {
         // gfortran does not seek to where it believes that a descriptor is, as after a `rewind`.
-        bool has_gone_back = it->is_fortran_log && !it->has_written &&
-                             syscall(SYS_lseek, file, 0L, SEEK_CUR) < it->first_length;
         it->has_written = true;
-        (has_gone_back ? stop_appending : announce)(file, it);
+        if (syscall(SYS_lseek, file, 0L, SEEK_CUR) < it->first_length) stop_appending(file, it);
     }
-    if (it && it->appends) __atomic_add_fetch(&it->uncounted, 1, __ATOMIC_RELAXED);
-    return !it || it->state != UNWRITTEN || note_update(file, it);
-}
-
-// Counts the bytes of a write that `may_write` has allowed.
-static ssize_t count_added(int file, ssize_t length) {
-    struct descriptor *it = find(file);
-    if (it && it->appends && length >= 0) {
-        __atomic_add_fetch(&it->added, length, __ATOMIC_RELAXED);
-        __atomic_sub_fetch(&it->uncounted, 1, __ATOMIC_RELAXED);
-    }
-    return length;
-}
-
-__attribute__((noinline)) static void report_added(int file) {
-    struct descriptor *it = find(file);
-    if (!it || !(it->added || it->uncounted) || !observer_address() || is_borrowing_memory()) return;
-    struct path path;
-    char text[PATH_MAX + 32];
-    if (!path_of_descriptor(file, &path)) return;
-    snprintf(text, sizeof text, "%c%lld%s", it->uncounted ? '>' : '=', (long long)it->added, path.text);
-    it->added = it->uncounted = 0;
-    tell(ADDED, text);
-}
-
-static void before_flush(FILE *stream) {
-    int saved = errno, file = stream ? fileno(stream) : -1;
-    struct descriptor *it = find(file);
-    ask_if_stale(file, it);
-    if (it && it->appends) {
-        it->uncounted += syscall(SYS_lseek, file, 0L, SEEK_CUR) != it->flushed_offset;
-        if (__fpending(stream) && may_write(file)) count_added(file, __fpending(stream));
-    }
-    errno = saved;
+    if (!it || it->state != UNWRITTEN) return true;
+    // A sequential unit ends where it was last written, so a write at its start leaves nothing old.
+    bool is_whole = it->is_sequential && !syscall(SYS_lseek, file, 0L, SEEK_CUR);
+    return note_update(file, it, is_whole ? EMPTY : UPDATE);
 }
 
 static bool may_use(int file) { return may_read(file) && may_write(file); }
@@ -237,8 +130,7 @@ static bool may_use(int file) { return may_read(file) && may_write(file); }
 // Even a log is updated if its length is set.
 static bool may_resize(int file) {
     struct descriptor *it = find(file);
-    ask_if_stale(file, it);
-    return !it || it->state == WRITTEN || note_update(file, it);
+    return !it || it->state == WRITTEN || note_update(file, it, UPDATE);
 }
 
 #define CHECKED(type, name, check, arguments, ...) \
@@ -250,12 +142,8 @@ static bool may_resize(int file) {
 READER(read, (file, data, length), int file, void *data, size_t length)
 READER(__read_chk, (file, data, length, room), int file, void *data, size_t length, size_t room)
 READER(readv, (file, parts, count), int file, const void *parts, int count)
-REPLACE(ssize_t, write, int file, const void *data, size_t length) {
-    return may_write(file) ? count_added(file, ORIGINAL(write)(file, data, length)) : -1;
-}
-REPLACE(ssize_t, writev, int file, const void *parts, int count) {
-    return may_write(file) ? count_added(file, ORIGINAL(writev)(file, parts, count)) : -1;
-}
+WRITER(write, (file, data, length), int file, const void *data, size_t length)
+WRITER(writev, (file, parts, count), int file, const void *parts, int count)
 COPIER(copy_file_range, (from, start, file, at, length, flags), int from, off_t *start, int file,
        off_t *at, size_t length, unsigned flags)
 COPIER(splice, (from, start, file, at, length, flags), int from, off_t *start, int file, off_t *at,
@@ -359,39 +247,17 @@ REPLACE(FILE *, fdopen, int file, const char *mode) {
     if (!may_read(file) || (strpbrk(mode, "wa+") && !may_write(file))) return NULL;
     FILE *stream = ORIGINAL(fdopen)(file, mode);
     struct descriptor *it = find(file);
-    if (it) set_stream(it, stream);
+    if (it) it->stream = stream;
     return stream;
 }
 
 REPLACE(int, close, int file) {
-    if (find(file)) report_added(file);
     forget(file);
     return ORIGINAL(close)(file);
 }
 
-// It writes at once what does not fit in the stream's buffer.
-REPLACE(size_t, fwrite, const void *items, size_t size, size_t count, FILE *stream) {
-    if (tracked_end && size * count >= BUFSIZ / 2) {
-        int saved = errno, file = fileno(stream);
-        ask_if_stale(file, find(file));
-        errno = saved;
-    }
-    return ORIGINAL(fwrite)(items, size, count, stream);
-}
-
-REPLACE(int, fflush, FILE *stream) {
-    before_flush(stream);
-    int outcome = ORIGINAL(fflush)(stream), saved = errno;
-    struct descriptor *it = stream ? find(fileno(stream)) : NULL;
-    if (it && it->stream == stream) set_stream(it, stream);
-    errno = saved;
-    return outcome;
-}
-
 REPLACE(int, fclose, FILE *stream) {
-    before_flush(stream);
     int saved = errno;
-    report_added(fileno(stream));
     forget(fileno(stream));
     errno = saved;
     return ORIGINAL(fclose)(stream);
@@ -413,11 +279,9 @@ EXPORT uint64_t stencil_paths_report_open_files(void) {
     for (int file = 0; file < tracked_end; file++) {
         struct descriptor *it = find(file);
         if (!it || it->owner != current_owner() || !is_current(file, it)) continue;
-        if (it->stream) replaced_fflush(it->stream);
+        if (it->stream) fflush(it->stream);
         // A flush of all units leaves out those that `newunit` has given.
         if (it->flush_units) it->flush_units(&it->unit);
-        it->is_announced = false;
-        report_added(file);
         if (it->state == LOG && it->opening > newest_log) newest_log = it->opening;
         // A unit that is unwritten even now is an input. Anything else may hide a buffer.
         if (it->state == UNWRITTEN && it->flush_units) continue;

@@ -46,8 +46,10 @@ REPLACE(void, _gfortran_st_open, struct open_statement *statement) {
     void (*original)(struct open_statement *) = dlsym(scope, "_gfortran_st_open");
     if (observer_address()) {
         void *flush = dlvsym(scope, "_gfortran_flush_i4", "GFORTRAN_8");
-        fortran_opening =
-            (struct fortran_opening){flush, flush && appends_text(statement), &statement->unit};
+        bool is_sequential = !(statement->flags & HAS_ACCESS) ||
+                             says(statement->access, statement->access_length, "sequential");
+        fortran_opening = (struct fortran_opening){flush, flush && appends_text(statement),
+                                                   flush && is_sequential, &statement->unit};
     }
     original(statement);
     fortran_opening = (struct fortran_opening){0};

@@ -69,8 +69,6 @@ enum kind {
     SIGNALLED = 'K',
     HELD = 'H',
     HELD_LOG = 'L',
-    ADDING = 'A',
-    ADDED = 'B',
     MAPPED = 'M',
     MESSAGE = 'C',
 };
@@ -100,8 +98,6 @@ bool note(enum kind kind, int folder, const char **path, struct path *room);
 bool tell(enum kind kind, const char *text);
 // Whether no change may be made without it, as in a cluster's task.
 bool is_observer_required(void);
-// Tells it that an open file is about to be written, and returns whether that may go on.
-bool may_add_to(const char *path);
 bool path_of_descriptor(int file, struct path *path);
 bool exists(int folder, const char *path);
 
@@ -122,19 +118,13 @@ struct descriptor {
     // Whether it may be read, but the observer has not been told so yet.
     bool is_unread;
     bool is_reported;
-    // Whether the observer knows that the running task adds to this log.
-    bool is_announced;
     bool has_written;
-    // Whether it was opened to append. If so, the bytes that it is known to have added since the
-    // observer was last told, and the calls that may have added others.
-    bool appends;
-    int64_t added, uncounted;
+    // Whether it is a Fortran unit with sequential access.
+    bool is_sequential;
     uint64_t owner, opening;
-    // When the observer last allowed a write.
-    int64_t asked_ms;
     dev_t device;
     ino_t inode;
-    off_t first_length, reported_offset, flushed_offset;
+    off_t first_length, reported_offset;
     FILE *stream;
     void (*flush_units)(const int *);
     int unit;
@@ -142,9 +132,6 @@ struct descriptor {
 
 // Begins to follow a descriptor. Returns null unless it is a regular file.
 struct descriptor *track(int file, enum state state);
-
-// Notes the stream that writes to it.
-void set_stream(struct descriptor *it, FILE *stream);
 
 // opening.c
 
@@ -181,7 +168,7 @@ bool chooses_to_ignore_termination(void);
 extern __thread struct fortran_opening {
     // That of its run-time library, or null outside such a statement.
     void (*flush_units)(const int *);
-    bool appends_text;
+    bool appends_text, is_sequential;
     // A `newunit` is chosen only in the course of the statement.
     const int32_t *unit;
 } fortran_opening;

@@ -69,27 +69,6 @@ PLAIN(ADJUST, utimes, (path, times), const char *path, const void *times)
 IN_FOLDER(ADJUST_BY(flags), utimensat, (folder, path, times, flags), int folder, const char *path,
           const void *times, int flags)
 
-// Finds the path by which a worker's task must adjust an open file, if that has one.
-static bool is_adjusted_by_name(int file, struct path *path) {
-    const char *address = observer_address();
-    struct stat status;
-    return address && strstr(address, "-required") && !syscall(SYS_fstat, file, &status) &&
-           status.st_nlink && (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode)) &&
-           path_of_descriptor(file, path) && exists(AT_FDCWD, path->text);
-}
-
-REPLACE(int, fchmod, int file, mode_t mode) {
-    struct path path;
-    if (!is_adjusted_by_name(file, &path)) return ORIGINAL(fchmod)(file, mode);
-    return replaced_chmod(path.text, mode);
-}
-
-REPLACE(int, futimens, int file, const void *times) {
-    struct path path;
-    if (!is_adjusted_by_name(file, &path)) return ORIGINAL(futimens)(file, times);
-    return replaced_utimensat(AT_FDCWD, path.text, times, 0);
-}
-
 // Extended attributes are no part of a version, so setting one counts as a look.
 #define ATTRIBUTES(prefix, kind)                                                                  \
     AT(ssize_t, -1, kind, AT_FDCWD, prefix##getxattr, (path, key, value, size), const char *path, \

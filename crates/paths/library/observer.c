@@ -118,7 +118,7 @@ bool is_observer_required(void) {
     return address && strstr(address, "-required");
 }
 
-// Whether a cluster's task may keep data there, which a rollback must put back.
+// Whether a cluster's task may keep data there, which it may not update.
 static bool may_be_packages_data(const char *path) {
     const char *ending = strrchr(path, '.');
     return strstr(path, "-packages/") && !strstr(path, "/__pycache__") &&
@@ -169,12 +169,6 @@ static int send_text(enum kind kind, const char *text, size_t length) {
 }
 
 bool tell(enum kind kind, const char *text) { return !send_text(kind, text, strlen(text)); }
-
-bool may_add_to(const char *path) {
-    int error = send_text(ADDING, path, strlen(path));
-    // A process that has no descriptor left for the question must not lose its lines.
-    return error == EMFILE || error == ENFILE || is_allowed(error);
-}
 
 struct thread_start {
     void *(*function)(void *);

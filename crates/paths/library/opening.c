@@ -77,12 +77,14 @@ bool note_opening(int folder, const char **path, int flags, struct path *room, e
     *state = kind == APPEND ? LOG : WRITTEN;
     // Fortran opens inputs and outputs alike for both uses, so only a read or a write tells which a
     // file is. But a descriptor that another program may inherit could be used unseen.
-    if (kind == UPDATE && mode == O_RDWR && flags & O_CLOEXEC) {
+    // So could one of a draft, whose name the observer ignores.
+    if (kind == UPDATE && (mode == O_RDWR || fortran_opening.is_sequential) && flags & O_CLOEXEC &&
+        !strstr(*path, "/.stencil-draft-")) {
         *state = UNWRITTEN;
         return true;
     }
     *path = given;
-    if (kind != EMPTY && mode == O_RDWR && !fortran_opening.appends_text) {
+    if (kind != EMPTY && mode == O_RDWR && !(flags & O_CLOEXEC)) {
         if (!note(READ, folder, path, room)) return false;
         *path = given;
     }
@@ -99,8 +101,11 @@ int open_noted(int folder, const char *path, int flags, mode_t mode) {
     int file = ORIGINAL(openat)(folder, path, flags, mode);
     struct descriptor *tracked = track(file, state);
     if (tracked) tracked->flush_units = fortran_opening.flush_units;
+    if (tracked) tracked->is_sequential = fortran_opening.is_sequential;
+    // Only a read tells whether a log that is opened for both uses is read.
+    if (tracked && state == LOG) tracked->is_unread = (flags & O_ACCMODE) == O_RDWR;
     if (tracked && fortran_opening.unit) tracked->unit = *fortran_opening.unit;
-    if (tracked && is_fortran_log) tracked->is_fortran_log = tracked->is_unread = true;
+    if (tracked && is_fortran_log) tracked->is_fortran_log = true;
     return file;
 }
 
@@ -153,11 +158,9 @@ static FILE *open_stream(const char *path, const char *mode, FILE *reused, void 
     enum state state;
     if (!note_opening(AT_FDCWD, &path, flags_of(mode), &room, &state)) return NULL;
     FILE *stream = reused ? ORIGINAL(freopen)(path, mode, reused) : ORIGINAL(fopen)(path, mode);
-    bool appends = state == LOG;
-    if (appends && is_in_cpp_stream(caller)) state = WRITTEN;
+    if (state == LOG && is_in_cpp_stream(caller)) state = WRITTEN;
     struct descriptor *tracked = stream ? track(fileno(stream), state) : NULL;
-    if (tracked) tracked->appends = appends;
-    if (tracked) set_stream(tracked, stream);
+    if (tracked) tracked->stream = stream;
     return stream;
 }
 

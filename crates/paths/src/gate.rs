@@ -1,4 +1,4 @@
-//! A way to change files that another process can cut off (`journal/undoing-files.md`).
+//! A way to change files that another process can cut off (`journal/fencing-drivers.md`).
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};

@@ -8,13 +8,13 @@
 //! or [`Observer::observe_thread`]. The programs that it then starts report to the same observer.
 
 pub mod access_lists;
-pub mod changes;
 mod exemptions;
 #[cfg(any(test, fuzzing))]
 #[path = "tests/fuzzing.rs"]
 pub mod fuzzing;
 mod gate;
 mod library;
+pub mod notes;
 mod observer;
 mod reading;
 mod shadow;

@@ -42,8 +42,7 @@ pub trait Handler: Send + 'static {
         false
     }
 
-    /// Hears a notice from the process `pid`. The result matters only for a [`Notice::Message`]
-    /// and a [`Notice::Adding`].
+    /// Hears a notice from the process `pid`. The result matters only for a [`Notice::Message`].
     fn on_notice(&mut self, _notice: Notice<'_>, _pid: u32) -> bool {
         false
     }
@@ -186,7 +185,6 @@ fn answer(
             starts.on_notice(notice);
             match (handler.on_notice(notice, pid), notice) {
                 (false, Notice::Message(_)) => Answer::Deny(Errno::NOMSG.raw_os_error()),
-                (true, Notice::Adding(_)) => Answer::Deny(Errno::CANCELED.raw_os_error()),
                 _ => Answer::Proceed,
             }
         }

@@ -101,13 +101,6 @@ pub enum Notice<'a> {
     Held(&'a Path),
     /// A log is still open, and is new or has been added to since the last such notice.
     HeldLog(&'a Path),
-    /// An open log is about to be added to, for the first time since that notice or its opening. Or
-    /// a task is about to write to any open file, and has not asked for some time. If the answer is
-    /// true, nothing that the descriptor is given from now on reaches that file.
-    Adding(&'a Path),
-    /// A descriptor has added so many bytes to a log, and perhaps more unless the count is exact.
-    #[allow(missing_docs)]
-    Added { path: &'a Path, len: u64, is_exact: bool },
     /// A file is about to be mapped so that writes to memory change it.
     Mapped(&'a Path),
     /// A relative path is used in a working directory under `/proc`, where nothing can be found.
@@ -151,12 +144,6 @@ impl<'a> Message<'a> {
             b'F' => Notice::Child(str::from_utf8(text).ok()?.parse().ok()?),
             b'H' => Notice::Held(as_path(text)),
             b'L' => Notice::HeldLog(as_path(text)),
-            b'A' => Notice::Adding(as_path(text)),
-            b'B' => {
-                let (count, path) = text.split_at(text.iter().position(|&it| it == b'/')?);
-                let len = str::from_utf8(count.get(1..)?).ok()?.parse().ok()?;
-                Notice::Added { path: as_path(path), len, is_exact: count[0] == b'=' }
-            }
             b'M' => Notice::Mapped(as_path(text)),
             b'C' => Notice::Message(text),
             _ => return RawCall::decode(kind, text).map(Self::Call),

@@ -40,7 +40,6 @@ pub const TOOLS: FileTools = FileTools {
     },
     keep: stencil_kernels::KeptFiles::pieces_for,
     marks: stencil_kernels::store_of_marks,
-    collect_garbage: || _ = Python::attach(|py| py.import("gc")?.call_method0("collect").map(drop)),
 };
 
 /// One for each process. A forked child makes its own.
@@ -155,10 +154,6 @@ struct Uses {
     before_job: Vec<Arc<FileWatch>>,
     /// What the tasks of its finished jobs last left in each file, if an earlier run launched them.
     left_by_jobs: BTreeMap<String, Option<Version>>,
-    /// The exported results that Python code has opened in a way that keeps their contents.
-    updated_in_place: BTreeSet<String>,
-    /// The logs with lines from after the export that the script has read. It may cut those back.
-    overgrown: BTreeSet<String>,
 
     jobs: Vec<Weak<FileWatch>>,
     fences: Vec<Arc<Fence>>,
@@ -196,10 +191,6 @@ impl Uses {
         self.jobs.iter().filter_map(Weak::upgrade)
     }
 
-    fn take_unmarked(&self) -> Option<String> {
-        self.watches().filter_map(|it| it.take_unmarked()).last()
-    }
-
     fn has_made(&self, path: &str) -> bool {
         self.changes.iter().rev().any(|(it, change)| change.is_made && it == path)
     }
@@ -219,11 +210,6 @@ impl Uses {
             || results.get(path).is_some_and(is_as_left))
     }
 
-    fn note_for_reruns(&mut self, path: &str, how: TrailUse) {
-        self.early.note(path, how);
-        self.watches().for_each(|it| it.note_for_reruns(path, how));
-    }
-
     /// Why the script may not make this use, if it may not.
     fn denial(&mut self, path: &str, access: FileAccess) -> Option<String> {
         if matches!(access, FileAccess::Read | FileAccess::Update) && self.is_ahead_of_script(path)
@@ -235,9 +221,10 @@ impl Uses {
             ));
         }
         if !self.is_denied(path, access) {
-            let is_in_place = access == FileAccess::Update && self.updated_in_place.contains(path);
-            let is_cut = access == FileAccess::Replace && self.overgrown.contains(path);
-            if !(is_in_place || is_cut) && self.endangers_export(path, access) {
+            if let Some(why) = self.watches().find_map(|it| it.denial(path, access)) {
+                return Some(why);
+            }
+            if self.endangers_export(path, access) {
                 return Some(self.deny_for_export(path));
             }
             return self.spared.denial(path.as_ref(), access, self.finished.is_none());
@@ -290,18 +277,18 @@ impl Uses {
             }) || access != FileAccess::Update && self.may_follow_job(path) && exists(path))
     }
 
-    fn note(&mut self, path: &str, access: FileAccess) {
+    fn note(&mut self, path: &str, how: TrailUse) {
+        self.early.note(path, how);
+        self.jobs.retain(|it| it.upgrade().inspect(|watch| watch.note(path, how)).is_some());
+        let access = match how {
+            TrailUse::Of(access) => access,
+            // Before a job opens, the library may only read it.
+            TrailUse::Opening if !self.jobs.is_empty() => FileAccess::Update,
+            _ => return,
+        };
         if access == FileAccess::Replace {
             self.fences.iter().for_each(|it| it.before_rewrite(path.as_ref()));
         }
-        let is_overgrown = |it: Arc<FileWatch>| {
-            it.endangers_export(path, FileAccess::Replace) && it.has_outgrown_export(path)
-        };
-        if access == FileAccess::Read && self.protectors().any(is_overgrown) {
-            self.overgrown.insert(path.into());
-        }
-        self.early.note(path, TrailUse::Of(access));
-        self.jobs.retain(|it| it.upgrade().inspect(|watch| watch.note(path, access)).is_some());
         if access >= FileAccess::Update {
             self.left_by_jobs.remove(path);
             if self.recent.len() < RECENT_MAX {
@@ -311,10 +298,7 @@ impl Uses {
             let first = || Change { is_new: !exists(path), ..Change::default() };
             let mut change =
                 earlier.and_then(|at| self.changes.remove(at)).map_or_else(first, |it| it.1);
-            change.is_lost |= access >= FileAccess::Replace
-                && !change.is_new
-                && exists(path)
-                && !self.updated_in_place.contains(path);
+            change.is_lost |= access >= FileAccess::Replace && !change.is_new && exists(path);
             change.is_made = change.is_made || access >= FileAccess::Replace || !exists(path);
             self.changes.push_back((path.into(), change));
             self.changes.drain(..self.changes.len().saturating_sub(CHANGES_MAX));
@@ -334,24 +318,21 @@ impl Uses {
             Access::Append | Access::MakeFolder => FileAccess::Add,
             Access::Replace => FileAccess::Replace,
         };
+        let is_move = call.access == Access::MoveAway && !call.path.is_dir();
         // To move a file is to read it.
-        let is_read = call.access == Access::MoveAway && self.is_ahead_of_script(path);
-        let Some(why) = self.denial(path, if is_read { FileAccess::Read } else { access }) else {
-            if call.access == Access::MoveAway {
-                self.denial(path, FileAccess::Read);
-                self.note_for_reruns(path, TrailUse::Of(FileAccess::Read));
-            }
-            if call.access == Access::Remove && self.watches().all(|it| it.is_in_set_up()) {
-                self.aside.before_removal(path);
-            } else if access == FileAccess::Update {
-                self.fences.iter().for_each(|it| it.before_rewrite(&call.path));
-            }
-            self.note(path, access);
-            let Some(why) = self.take_unmarked() else { return Answer::Proceed };
-            self.denied = Some(why);
-            return Answer::Deny(libc::ENOSPC);
-        };
-        self.deny(why)
+        let is_read = is_move && self.is_ahead_of_script(path);
+        if let Some(why) = self.denial(path, if is_read { FileAccess::Read } else { access }) {
+            return self.deny(why);
+        }
+        if call.access == Access::Remove && self.watches().all(|it| it.is_in_set_up()) {
+            self.aside.before_removal(path);
+        }
+        if is_move {
+            self.spared.denial(&call.path, FileAccess::Read, self.finished.is_none());
+            self.note(path, TrailUse::Move);
+        }
+        self.note(path, TrailUse::Of(access));
+        Answer::Proceed
     }
 
     fn deny(&mut self, why: String) -> Answer {
@@ -441,6 +422,13 @@ impl Files {
     pub fn add_job(&self, watch: &Arc<FileWatch>, was_protected: bool) {
         let mut uses = self.shared.lock();
         uses.jobs.push(Arc::downgrade(watch));
+        // The reference run's tasks are in this process.
+        static LATEST: Mutex<Weak<FileWatch>> = Mutex::new(Weak::new());
+        _ = LATEST.lock().map(|mut it| *it = Arc::downgrade(watch));
+        _ = stencil_kernels::IS_READ_BY_SCRIPT.set(|path| {
+            let watch = LATEST.lock().ok().and_then(|it| it.upgrade());
+            watch.is_some_and(|it| it.has_read(&path.to_string_lossy()))
+        });
         if was_protected {
             (uses.before_job, uses.has_opened_protected_job) = (Vec::new(), true);
         }
@@ -471,11 +459,9 @@ impl Files {
         })
     }
 
-    /// What the process has done since its last job ended, and the files that it has made.
-    pub fn earlier_uses(&self) -> (EarlyUses, Vec<String>) {
-        let uses = self.shared.lock();
-        let made = uses.changes.iter().filter(|it| it.1.is_made);
-        (uses.early.clone(), made.map(|it| it.0.clone()).collect())
+    /// What the process has done since its last job ended.
+    pub fn earlier_uses(&self) -> EarlyUses {
+        self.shared.lock().early.clone()
     }
 }
 
@@ -573,15 +559,6 @@ impl Files {
         self.shared.denial_in_workspace(&path)
     }
 
-    /// Call it before Python code opens `path` in a way that keeps its contents. Compiled code gets
-    /// no such trust, since Fortran opens a file in that way and then cuts it where it writes.
-    fn before_update_in_place(&self, path: &str) {
-        let mut uses = self.shared.lock();
-        if uses.endangers_export(path, FileAccess::Update) {
-            uses.updated_in_place.insert(path.into());
-        }
-    }
-
     /// Call it before each use. Says why a driver that has been replaced may not make it.
     fn pass_fences(&self, path: PathBuf, is_change: bool) -> PyResult<Option<String>> {
         let pass = || self.shared.pass_fences(&path, is_change, Some(on_signal()));
@@ -649,38 +626,29 @@ impl Files {
     }
 
     /// Notes a use that is about to be made, and that the library will not show.
-    fn note(&self, path: &str, access: &str) -> PyResult<()> {
-        let mut uses = self.shared.lock();
-        uses.note(path, self::access(access)?);
-        let full = |why| PyOSError::new_err((libc::ENOSPC, why));
-        uses.take_unmarked().map_or(Ok(()), |why| Err(full(why)))
+    fn note(&self, path: &str, kind: &str) -> PyResult<()> {
+        let how = match kind {
+            "question" => TrailUse::Question,
+            "listing" => TrailUse::Listing,
+            "touch" => TrailUse::Touch,
+            "opening" => TrailUse::Opening,
+            "creation" => TrailUse::Creation,
+            "move" => TrailUse::Move,
+            _ => TrailUse::Of(access(kind)?),
+        };
+        self.shared.lock().note(path, how);
+        Ok(())
     }
 
     /// Tells the open jobs that the script has code which only the library could have observed.
     fn note_unheard_code(&self) {
-        let (uses, is_observed) = (self.shared.lock(), self.is_observed());
-        uses.jobs
-            .iter()
-            .filter_map(Weak::upgrade)
-            .for_each(|it| it.note_compiled_code(is_observed));
+        let uses = self.shared.lock();
+        uses.watches().filter(|_| !self.is_observed()).for_each(|it| it.note_unobserved_code());
     }
 
     /// Why compiled code or a program was last denied a call. All that it heard was an error number.
     fn last_denial(&self) -> Option<String> {
         self.shared.lock().denied.clone()
-    }
-
-    /// Notes what only Python can tell of a use that is about to be made.
-    fn note_for_reruns(&self, path: &str, kind: &str) -> PyResult<()> {
-        let how = match kind {
-            "question" => TrailUse::Question,
-            "rotation" => TrailUse::Excused,
-            "touch" => TrailUse::Touch,
-            "creation" => TrailUse::Creation,
-            _ => TrailUse::Of(access(kind)?),
-        };
-        self.shared.lock().note_for_reruns(path, how);
-        Ok(())
     }
 
     fn excuse_listing(&self, folder: String) {
@@ -703,6 +671,14 @@ impl Files {
     /// Whether the process has made or replaced one of its `changes`.
     fn has_made(&self, path: &str) -> bool {
         self.shared.lock().has_made(path)
+    }
+
+    /// Call it before a job opens. Only a script that can be run again answers for its earlier uses.
+    fn review_early_uses(&self, is_script: bool, unheard_since_ms: Option<u64>) {
+        let mut uses = self.shared.lock();
+        let early = std::mem::take(&mut uses.early);
+        uses.early = if is_script { early } else { EarlyUses::default() };
+        uses.early.unheard_since_ms = unheard_since_ms.filter(|_| is_script);
     }
 
     /// Keeps the next job from being refused for what was destroyed or read before now.

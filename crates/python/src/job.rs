@@ -729,9 +729,8 @@ impl Job {
         unobserved_since_ms: Option<u64>,
         trail: Option<std::path::PathBuf>,
     ) -> PyResult<()> {
-        let (early, made) = files.earlier_uses();
+        let early = files.earlier_uses();
         let watch = self.call(|job| {
-            job.note_made(made);
             job.watch_files(files::TOOLS, &changed, unobserved_since_ms, &early, trail)
         })?;
         files.add_job(&watch, was_protected);
@@ -758,22 +757,6 @@ impl Job {
     fn before_file_use(&self, path: &str, access: &str) -> PyResult<()> {
         let access = files::access(access)?;
         self.call_if_free(|job| job.before_file_use(path, access))
-    }
-
-    fn save_changes(&self) -> PyResult<()> {
-        self.call_if_free(|job| match job.save_changes() {
-            // It runs no more tasks, and its own next call says why.
-            Err(client::Error::Failed(_)) => Ok(()),
-            outcome => outcome,
-        })
-    }
-
-    fn has_readers(&self) -> PyResult<bool> {
-        self.call(|job| Ok(job.has_readers()))
-    }
-
-    fn before_compiled_code(&self) -> PyResult<()> {
-        self.call_if_free(client::Job::before_compiled_code)
     }
 
     fn before_program(&self, is_observed: bool) -> PyResult<()> {

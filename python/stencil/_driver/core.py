@@ -73,11 +73,7 @@ class JobCore(Described):
         return self._native.is_catching_up()
 
     def wait(self) -> None:
-        """Waits until the workers have done everything so far. Input files may then change.
-
-        If a kernel that has read a file has run since the last checkpoint, this also waits for a
-        new one, so that no rollback has that kernel read the file again.
-        """
+        """Waits until the workers have done everything so far."""
         self._native.wait_for_files()
         for output in self._outputs:
             output._on_waited()

@@ -30,8 +30,8 @@ def uses(paths: Path | Iterable[Path], *, read_only: bool = False) -> None:
     """Declares the files that a statically linked program is about to read or write.
 
     Stencil cannot see those, so it refuses a kernel that starts such a program without calling this
-    first. With `read_only`, the paths may be folders too, and are not copied for a rollback.
-    Outside a kernel, this does nothing.
+    first. With `read_only`, the paths may be folders too. Without it, they must lie in a folder
+    that the task has made. Outside a kernel, this does nothing.
     """
     listed = [paths] if isinstance(paths, str | bytes | os.PathLike) else paths
     Host.declare_paths([os.path.abspath(os.fsdecode(it)) for it in listed], read_only)

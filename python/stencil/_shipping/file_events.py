@@ -13,7 +13,8 @@ from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from types import ModuleType
 from typing import Any, Literal
 
-Access = Literal["look", "list", "read", "update", "add", "replace", "remove"]
+Access = Literal["look", "list", "read", "update", "add", "replace", "remove", "opening"]
+"""The last is by a library that does not show whether it reads, updates or replaces the file."""
 
 _LOOK, _OPEN, _CREATE = "stencil.look", "stencil.open", "stencil.create"
 MADE, REMOVED = "stencil.made", "stencil.removed"
@@ -24,20 +25,22 @@ _EVENTS: dict[str, list[tuple[Access | None, int, int | None]]] = {
     "os.scandir": [("list", 0, None)],
     "os.truncate": [("replace", 0, None)],
     "os.mkdir": [("add", 0, 2)],
-    "os.link": [("add", 1, 3)],
-    "os.symlink": [("add", 1, 2)],
+    "os.link": [("replace", 1, 3)],
+    "os.symlink": [("replace", 1, 2)],
     "os.remove": [("remove", 0, 1)],
     "os.rmdir": [("remove", 0, 1)],
     "os.rename": [("remove", 0, 2), ("replace", 1, 3)],
-    "sqlite3.connect": [("update", 0, None)],
+    "sqlite3.connect": [("opening", 0, None)],
     _LOOK: [("look", 0, None)],
-    _OPEN: [("update", 0, None)],
+    _OPEN: [("opening", 0, None)],
     _CREATE: [],
 }
 """For each path of an event: its access, and which details are the path and its open folder."""
 EVENTS = frozenset(_EVENTS)
 QUESTIONS = {"_announce", "stat", "exists", "lexists", "isfile", "is_file", "getsize", "glob"}
-"""The functions of `os`, `pathlib` and `glob` whose caller learns whether a file exists."""
+QUESTIONS |= {"", "iterdir", "walk", "_walk", "rglob", "_iglob"}
+"""The functions of `os`, `pathlib` and `glob` whose caller learns whether a file exists. The
+empty name stands for one that is built in."""
 
 _SILENT = {
     ("os", "stat"): _LOOK,
@@ -52,6 +55,8 @@ _SILENT = {
     ("h5py._hl.files", "make_fid"): _OPEN,
 }
 """By module and name, the functions that show a use of a path which no event tells of."""
+_MODES: dict[object, Access] = {"r": "read", "r+": "update", "a": "update", "w": "replace"}
+"""Those of `h5py`."""
 _wrapped: dict[tuple[str, str], Callable[..., Any]] = {}
 
 
@@ -62,28 +67,22 @@ def uses(event: str, details: tuple[Any, ...]) -> Iterator[tuple[str, Access]]:
         if isinstance(given, str | bytes | os.PathLike):
             folder = -1 if folder_at is None else details[folder_at]
             start = "" if folder < 0 else f"/proc/self/fd/{folder}"
-            for each in [access] if access else _opening(details[2]):
-                yield os.path.join(start, os.fsdecode(given)), each
+            if event == _OPEN and details[1:]:
+                access = _MODES.get(details[1], access)
+            yield os.path.join(start, os.fsdecode(given)), access or _opening(details[2])
 
 
-def is_creation(event: str, details: tuple[Any, ...]) -> bool:
+def is_creation(event: str) -> bool:
     """Whether it shows that a library will make anew the file that it has just named."""
-    return event == _CREATE or (event == _OPEN and details[1:] == ("w",))
+    return event == _CREATE
 
 
-def keeps_contents(event: str, details: tuple[Any, ...]) -> bool:
-    """Whether it opens a file that must exist, and does not empty it."""
-    return event == "open" and not details[2] & (os.O_TRUNC | os.O_CREAT)
-
-
-def _opening(flags: int) -> list[Access]:
+def _opening(flags: int) -> Access:
     if not flags & (os.O_ACCMODE | os.O_CREAT):
-        return ["read"]
-    if flags & os.O_TRUNC:
-        return ["replace"]
-    if flags & os.O_APPEND:
-        return ["add"]
-    return ["read", "replace"] if flags & os.O_RDWR else ["replace"]
+        return "read"
+    if flags & (os.O_TRUNC | os.O_EXCL):
+        return "replace"
+    return "add" if flags & os.O_APPEND else "update"
 
 
 class _WrappingLoader(SourceFileLoader):

@@ -5,10 +5,8 @@ plain `python` only Python's own are heard, so jobs are also told if the script 
 The client decides when to wait (`crates/client/src/job/files`).
 """
 
-import ast
 import atexit
 import os
-import re
 import subprocess
 import sys
 import threading
@@ -54,7 +52,7 @@ _is_users_file = lru_cache(4096)(is_users_file)
 _jobs: dict[_native.Job, int] = {}
 """The open jobs, each with the thread that drives it."""
 _outputs: dict[_native.Job, tuple[tuple[Path, Callable[[str], bool] | None], ...]] = {}
-_has_unheard_code = _has_started_program = False
+_has_unheard_code = _has_started_program = _has_had_job = False
 _is_protecting = False
 """Whether it protects the results of jobs that it may continue, until the script opens one."""
 _guards: list[Guard] = []
@@ -69,8 +67,6 @@ _unwinding: dict[str, BaseException] = {}
 """By name, the error with which the script has left each job that another driver has taken."""
 opened_by_python: set[str] = set()
 """The paths that `os.open` has opened for writing. Such a descriptor has no buffer of its own."""
-made_if_missing: set[str] = set()
-"""The datasets that the script has made under a test of whether they exist."""
 
 
 class Recent:
@@ -144,7 +140,7 @@ def observe() -> None:
 
 def follow(job: _native.Job, name: str, trail: Path | None) -> None:
     """Call it as soon as a job has been opened, with its trail's folder if it can be rerun."""
-    global _is_protecting, _may_be_replaced
+    global _is_protecting, _may_be_replaced, _has_had_job
     listen()
     _lift_guards()
     if not _jobs:
@@ -160,6 +156,10 @@ def follow(job: _native.Job, name: str, trail: Path | None) -> None:
         )
     was_protected = _is_protecting or name == os.environ.get("STENCIL_JOB")
     _is_protecting = False
+    # A script that is run again writes the files of its earlier jobs again.
+    has_gaps = _has_had_job or (since_ms and (_has_started_program or _has_unheard_code))
+    is_script, _has_had_job = _files.is_observed or unended.is_script(), True
+    _files.review_early_uses(is_script, int(1000 * process_began()) if has_gaps else None)
     job.watch_files(_files, was_protected, [*changes().items()], since_ms, trail)
     if since_ms and (_has_started_program or _has_unheard_code) and job.is_catching_up():
         with unobserved():
@@ -278,14 +278,6 @@ def review_programs() -> None:
         if _children() - _children_before:
             _note_unheard_code()
         _children_before = None
-
-
-def save_other_jobs(job: _native.Job, is_first: bool) -> None:
-    """Call it before a launch that may read files, which another job's rollback could put back."""
-    if len(_jobs) > 1 and job in _jobs and (is_first or job.has_readers()):
-        for other in _driven_here():
-            if other is not job:
-                other.save_changes()
 
 
 def note_output(job: _native.Job, given: str, names: Callable[[str], bool] | None = None) -> None:
@@ -413,17 +405,19 @@ def _hear(event: str, details: tuple[Any, ...]) -> None:
         elif event == "os.utime":
             is_named = _jobs and isinstance(details[0], str | os.PathLike) and _is_scripts(caller)
             if is_named and (path := _files.resolve(os.fsdecode(details[0]), True)):
-                _files.note_for_reruns(path, "touch")
+                _files.note(path, "touch")
         elif event in _NAMINGS:
             _on_naming(event, details, caller)
         elif event not in _PROGRAMS:
             for path, access in file_events.uses(event, details):
-                _on_use(path, access, event, caller, file_events.keeps_contents(event, details))
+                _on_use(path, access, event, caller)
             if event == "open" and details[1] is None and details[2] & os.O_ACCMODE:
                 _note_bare_descriptor(_thread.last_path)
-            if _thread.last_path and file_events.is_creation(event, details):
+            if _thread.last_path and file_events.is_creation(event):
+                _files.note(_thread.last_path, "creation")
                 _deny(_files.denial(_thread.last_path, "replace"))
-                _files.note_for_reruns(_thread.last_path, "creation")
+                if not _files.is_observed:
+                    _files.note(_thread.last_path, "replace")
         elif _is_scripts(caller):
             _has_started_program = True
             if not (_files.is_observed or _is_own_command(event, details)):
@@ -457,30 +451,13 @@ def _note_bare_descriptor(path: str | None) -> None:
     opened_by_python.update([path] if path else [])
 
 
-def _is_under_test_of_existence(frame: FrameType | None) -> bool:
-    # That imports NumPy, which `import stencil` must not.
-    from stencil._lints import syntax
-
-    while frame:
-        for node in (_is_users_file(frame.f_code.co_filename) and syntax.statements(frame)) or ():
-            own = getattr(node, "items", []) if hasattr(node, "body") else [node]
-            choices = [it for part in own for it in ast.walk(part) if isinstance(it, ast.IfExp)]
-            tests = [it.test for it in (node, *choices) if isinstance(it, ast.If | ast.IfExp)]
-            if any(re.search(r"(exists|is_?file)\(", ast.unparse(it)) for it in tests):
-                return True
-        frame = frame.f_back
-    return False
-
-
 def _deny(why: str | None) -> None:
     if why:
         _denials.append(why)
         raise Denied(why)
 
 
-def _on_use(
-    given: str, access: file_events.Access, event: str, by: FrameType | None, keeps_contents: bool
-) -> None:
+def _on_use(given: str, access: file_events.Access, event: str, by: FrameType | None) -> None:
     _thread.last_path = None
     if not _jobs and access in ("look", "list"):
         if left_behind.has_any() and _is_scripts(by) and (path := _files.resolve(given, True)):
@@ -494,31 +471,23 @@ def _on_use(
         _deny(_files.denial_of_unwatched_removal(given) if access == "remove" else None)
         return
     # An observer sees whether a library really opens the file for updating.
-    is_change = access not in ("look", "list", "read", *["update"] * _files.is_observed)
+    is_change = access not in ("look", "list", "read", *["opening"] * _files.is_observed)
     _pass_fences(path, is_change)
     left_behind.before_use(path, access)
     if access not in ("list", "remove") and os.path.isdir(path) and not os.path.islink(path):
         return
-    if is_in_place := access == "update" or (access == "replace" and keeps_contents):
-        _files.before_update_in_place(path)
-    if access != "update":
-        _deny(_files.denial(path, "update" if is_in_place else access))
-    if access == "update" and not os.path.exists(path) and _is_under_test_of_existence(by):
-        made_if_missing.add(path)
-    if _is_rotation(by):
-        _files.note_for_reruns(path, "rotation")
+    is_moved = (event, access) == ("os.rename", "remove") and not os.path.isdir(path)
     for job in _driven_here():
-        job.before_file_use(path, access)
+        job.before_file_use(path, "update" if access == "opening" else access)
+    if access != "opening":
+        _deny(_files.denial(path, access))
     _thread.last_path = path
     if access == "read" or (access == "look" and _is_question(by)):
-        _files.note_for_reruns(path, "question")
-    if access == "update" and not (_jobs or _files.is_observed or event == "sqlite3.connect"):
-        # The library may only read it, so it is not one of the script's `changes`.
-        _files.note_for_reruns(path, access)
-    elif not _files.is_observed:
-        if (event, access) == ("os.rename", "remove"):
-            _files.note_for_reruns(path, "read")
-        _files.note(path, access)
+        _files.note(path, "question")
+    elif access == "list" and _is_question(by):
+        _files.note(path, "listing")
+    for each in () if _files.is_observed else ["move"] * is_moved + [access]:
+        _files.note(path, each)
 
 
 def _driven_here() -> list[_native.Job]:
@@ -550,15 +519,6 @@ def _is_question(frame: FrameType | None) -> bool:
     return called in file_events.QUESTIONS
 
 
-def _is_rotation(frame: FrameType | None) -> bool:
-    """Whether a handler of `logging` is rolling its files over, on which no result depends."""
-    while frame and not _is_users_file(frame.f_code.co_filename):
-        if frame.f_code.co_name == "doRollover":
-            return True
-        frame = frame.f_back
-    return False
-
-
 def _on_import(name: str, source: object) -> None:
     if str(source).endswith(".so") and not (is_listed(name) or name.startswith("cftime.")):
         _on_compiled_code(source)
@@ -581,9 +541,6 @@ def _on_compiled_code(source: object) -> None:
             parts = [(path.name, path.read_bytes()), *shipped.items()]
             if not _native.pack_library(parts, compared, False)[2]:
                 return
-    if not _has_unheard_code:
-        for job in _driven_here():
-            job.before_compiled_code()
     _note_unheard_code()
 
 

@@ -24,8 +24,8 @@ _HEAD_BYTES_MAX = 16 << 20
 Mark = tuple[int, bytes | None]
 """A file's length as the loop began, and its digest unless it is huge."""
 Saved = dict[str, int | tuple[Mark, Contents | None] | None]
-"""By path: a log's length, what the set-up and the loop left, or None for a lasting dataset.
-Earlier releases saved no contents for a large file."""
+"""By path: a log's length, or what the set-up and the loop left. Earlier releases saved no contents
+for a large file, and None for a dataset that the loop updated."""
 
 
 class _Status(NamedTuple):
@@ -62,34 +62,21 @@ class PreparedFiles:
         self._made = {*filter(files.has_made, self._changes)}
         self._replaced: set[str] = set()
         self._logs: set[str] = set()
-        self._lasting: set[str] = set()
-        """The datasets that no point can hold, and that a new driver finds and does not make."""
 
     @files.unobserved()
     def obstacle(self) -> str | None:
         """Why a driver that skipped the steps so far would find other files than this one."""
         for path, first in self._first.items():
             now = _status(path)
-            if (
-                path in self._lasting
-                or files.is_in_output(path)
-                or self._job.is_changed_by_tasks(path)
-            ):
+            if files.is_in_output(path) or self._job.is_changed_by_tasks(path):
                 self._replaced.discard(path)
             elif not now or path in self._replaced or self._is_replaced(path, now):
                 if self._is_reset(path):
                     self._replaced.add(path)
-            elif now.size > first.size and self._job.is_read_by_tasks(path):
-                # The job has heard of each change to an input where it was made.
-                (self._replaced if self._is_reset(path) else self._logs).add(path)
             elif now.size > first.size and path not in self._logs:
                 # The script may keep it open, so that nothing else tells the job of it.
                 files.note_change(path, "add")
                 self._logs.add(path)
-        for path in self._replaced & files.made_if_missing:
-            if _size(path) > SAVED_BYTES_MAX or path in file_contents.open_paths():
-                self._lasting.add(path)
-        self._replaced -= self._lasting
         if sum(map(_size, self._replaced)) > SAVED_BYTES_MAX:
             path, why = max(self._replaced, key=_size), "is too large for a restart point"
         elif self._replaced and (kept_open := self._replaced & file_contents.open_paths()):
@@ -116,7 +103,6 @@ class PreparedFiles:
     def save(self) -> Saved:
         """What a restart point must hold. Call it when there is no `obstacle`."""
         saved: Saved = {path: _size(path) for path in self._logs}
-        saved |= {path: None for path in self._lasting}
         for path in self._replaced:
             saved[path] = self._marks[path], file_contents.read(path)
             self._job.note_restorable(path)
@@ -127,8 +113,8 @@ class PreparedFiles:
         """Puts back what the skipped steps wrote, or refuses a driver that has destroyed it."""
         for path, held in [(at, it) for k, it in saved.items() for at in self._find(k, it, folder)]:
             if held is None:
-                self._require_lasting(path)
-            elif isinstance(held, int) and (_size(path) >= held or not self._changes.get(path)):
+                continue
+            if isinstance(held, int) and (_size(path) >= held or not self._changes.get(path)):
                 self._logs.add(path)
             elif not isinstance(held, int) and held[1] is not None:
                 self._put_back(path, held[0], held[1])
@@ -148,14 +134,6 @@ class PreparedFiles:
         # The script may have been given another folder for its files.
         alike = (path for path, mark in self._marks.items() if mark == held[0])
         return [it for it in alike if os.path.basename(it) == os.path.basename(name)]
-
-    def _require_lasting(self, path: str) -> None:
-        if path in self._made or path in files.made_if_missing:
-            self._job.refuse(
-                f"the script has made `{path}` anew, and skips the steps that wrote it. Put the "
-                "earlier run's file there, and run the script again"
-            )
-        self._lasting.update(filter(os.path.exists, [path]))
 
     def _put_back(self, path: str, first: Mark, contents: Contents) -> None:
         """Leaves alone any file that this driver's set-up has not reset."""

@@ -17,8 +17,7 @@ from stencil.errors import Refused
 
 
 class Trail:
-    """The controllers tell a script that is run again if its job has failed meanwhile. But they
-    forget a job in time, and a new one would begin with the files that the old one changed."""
+    """The controllers tell a script that is run again if its job has failed meanwhile."""
 
     def __init__(self, folder: str | os.PathLike[str], name: str) -> None:
         key = hashlib.sha256(os.fsencode(name)).hexdigest()
@@ -40,34 +39,19 @@ class Trail:
 
     @files.unobserved()
     def note_opened(self, job: _native.Job) -> None:
-        """Refuses a new job if the last has changed files, and nothing says how it ended."""
-        incarnation, last = job.incarnation(), ""
+        """Notes that a driver has yet to see the job's end."""
+        incarnation = job.incarnation()
         with suppress(OSError):
-            last = self._unended.read_text()
-        if last != str(incarnation):
-            is_new = not (job.is_catching_up() or job.exported_place())
-            if last and is_new and self.folder.exists():
-                raise self._refusal()
-            with suppress(OSError):
-                self.folder.parent.mkdir(exist_ok=True)
-                self._unended.write_text(str(incarnation))
+            self.folder.parent.mkdir(exist_ok=True)
+            self._unended.write_text(str(incarnation))
         self._erase_marks(but_of=incarnation)
         unended.note_opened(self.folder.parents[1], self._name)
-
-    def _refusal(self) -> Refused:
-        return Refused(
-            f"the script's last run did not see the end of the job `{self._name}`, which had "
-            "changed files, and which the cluster has forgotten. Another run will begin a new job, "
-            "with the files as they are now. So first put back any input that the job has changed, "
-            "or give each version of a file a name of its own"
-        )
 
     @files.unobserved()
     def note_end(self) -> None:
         """Notes that the user knows that the job has ended."""
         with suppress(OSError):
             self._unended.unlink()
-        shutil.rmtree(self.folder, ignore_errors=True)
         unended.note_end(self._name)
 
     def note_finish(self) -> None:

@@ -151,24 +151,6 @@ def rebuilt(h, count):
     )
 
 
-def _has_fallen_back(h, job, event):
-    """Whether the job has given up a provisional checkpoint, and committed nothing new since."""
-    before = [e for e in h.of(job, "committed", "resumed") if e["index"] <= event["index"]]
-    marks = [e["event"] for e in before if e["event"] == "committed" or FALLING_BACK in e["reason"]]
-    return marks[-1:] == ["resumed"]
-
-
-def last_wait(h, job, event):
-    """The last step before which the driver of a `forced` job had waited for a checkpoint, as
-    its commits show."""
-    committed = max(
-        (e["iteration"] for e in h.of(job, "committed") if e["index"] < event["index"]), default=0
-    )
-    may_fall_back = h.spec(job)["steady"] and _has_fallen_back(h, job, event)
-    has_waited = h.spec(job)["kind"] in cases.FORCED and not may_fall_back
-    return max(committed - 1, 0) // cases.FORCING_EVERY * cases.FORCING_EVERY if has_waited else 0
-
-
 @promises("17, 74")
 def newest(h, count):
     """Every rollback goes to the newest saved or provisional checkpoint: by the events, and by
@@ -185,11 +167,6 @@ def newest(h, count):
                 # A job from an export that has saved nothing goes back to its set-up, or to the
                 # export.
                 starts = {0, *(e["iteration"] for e in h.of(job, "imported"))}
-                if (event["iteration"] or max(starts)) < (wait := last_wait(h, job, event)):
-                    yield Break(
-                        f"{job}: it resumed from {event['iteration']} at {h.at(when(event))}, "
-                        f"although its input had changed at {wait}"
-                    )
                 if event["iteration"] in (starts if saved is None else {saved}):
                     continue
                 packs = h.provisional(job, event)

@@ -104,7 +104,7 @@ impl Job {
         self.block.on_awaited(value);
         let scalar = self.backend.as_mut().ok_or(Misuse::Closed)?.read(value)?;
         self.learn_of_files();
-        self.check_held_files().map(|()| scalar)
+        Ok(scalar)
     }
 
     /// Whether reading `value` now would leave the workers idle, because no later block is issued.

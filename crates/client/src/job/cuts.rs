@@ -74,7 +74,6 @@ impl Job {
         }
         self.is_between_iterations = ends_iteration;
         self.backend()?.issue(Statement::Block(block))?;
-        self.on_block_issued();
         if self.on_cluster.is_some() {
             self.review_results(false);
         }

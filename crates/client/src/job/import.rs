@@ -574,7 +574,6 @@ impl Job {
             statements.push(Statement::Upload(field, slices));
         }
         import.set_loaded();
-        self.files.on_loaded();
         let (name, config) = (LOAD_KERNEL.into(), origin.loader_config().into());
         let spec = KernelSpec { name, source: KernelSource::Builtin, config };
         let kernel = self.declare_kernel(spec).inspect_err(|_| self.detach())?.id();

@@ -33,8 +33,6 @@ use stencil_protocol::{Incarnation, JobId};
 
 use self::block::OpenBlock;
 use self::files::Files;
-#[cfg(fuzzing)]
-pub use self::files::fuzzing;
 pub use self::files::{EarlyUses, FileAccess, FileTools, FileWatch, Spared, TrailUse};
 use self::fingerprint::Fingerprinter;
 use self::import::Import;
@@ -246,8 +244,7 @@ impl Job {
     pub fn finish(&mut self) -> Result<()> {
         if !self.finishing {
             self.check_import_is_ahead(true)?;
-            self.hear_of_last_inputs()?;
-            self.check_repeated_updates()?;
+            self.state_uses()?;
             self.state_final_versions();
             self.cut("finish")?;
             self.follow_record(Cause::Landmark)?;
@@ -259,7 +256,7 @@ impl Job {
         self.backend.as_mut().ok_or(Misuse::Closed)?.wait()?;
         self.files.on_finished();
         self.learn_of_files();
-        self.check_held_files()
+        Ok(())
     }
 
     /// Fails the job, unless it has ended, and frees its workers.

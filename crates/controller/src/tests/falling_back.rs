@@ -54,6 +54,7 @@ fn let_a_task_use_a_file(world: &mut World, driver: &mut Driver, change: Option<
         left: None,
         set_up: None,
         prior: None,
+        is_write_once: true,
     };
     let op = Op::Attempt { job: JobId(0), attempt, op: AttemptOp::Files(block + 1, vec![used]) };
     world.apply_unproposed(Command { time_ms: world.now_ms, incarnation: <_>::default(), op });

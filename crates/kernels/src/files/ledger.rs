@@ -1,208 +1,24 @@
-//! What one task has found at each path, and what it has done there.
+//! What one task has found at each path and done there, and the rule that it is held to: nothing is
+//! updated in place, a name that the job has read never changes, and a log is never read.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
-use std::io::{self, Read};
-use std::os::unix::fs::MetadataExt;
+use std::collections::BTreeMap;
+use std::fs;
+use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
-use parking_lot::Mutex;
-use stencil_model::files::{FileChange, FileUse, Lineage, Prior, Undoing, Version};
-use stencil_model::results::ExportedResults;
+use stencil_model::files::{Breach, FileChange, FileUse, Version};
 use stencil_model::{PartitionId, Task};
-use stencil_paths::{Access, Answer, HASHED_BYTES_MAX, Versions};
+use stencil_paths::notes::{LOG, READ};
+use stencil_paths::{Access, Answer};
 
-use super::copy::is_writable;
-use super::fence::AttemptCheck;
-use super::marker::{Asked, Marker};
-use super::overlay::Originals;
-use super::rollback::is_folder;
-use super::spans::{Count, OpenSpan};
-use super::stores;
-use super::undo::{self, Undo};
+use super::context::{Context, MISSED};
+use super::drafts::Drafts;
+use super::stores::{self, is_folder, is_there, is_writable};
 
-/// What a process's threads share about one job's files.
-#[derive(Default)]
-pub struct JobFiles {
-    versions: Versions,
-    /// The logs that have been opened, and are not exempt.
-    logs: Mutex<BTreeSet<PathBuf>>,
-    /// The folders in which libraries keep caches. They are exempt.
-    caches: Mutex<BTreeSet<PathBuf>>,
-    has_changes_to_undo: AtomicBool,
-    /// The latest attempt for which a rollback has kept the job's kernels.
-    kept_for: Mutex<Option<u32>>,
-    /// Whether a rollback has given the job other kernels instead.
-    is_replaced: AtomicBool,
-    undo: Arc<undo::Shared>,
-    /// One more than the attempt whose tasks must first undo the changes of earlier ones, or zero.
-    unrestored: AtomicU64,
-    exported_results: Mutex<ExportedResults>,
-    marker: Marker,
-}
-
-impl JobFiles {
-    pub fn begin_attempt(&self, attempt: u32, undoing: &Undoing) {
-        self.undo.undoing.lock().clone_from(undoing);
-        if !undoing.folders.is_empty() {
-            self.unrestored.store(u64::from(attempt) + 1, Relaxed);
-        }
-    }
-
-    pub fn protect_from_set_up(&self, results: &ExportedResults) {
-        self.exported_results.lock().clone_from(results);
-    }
-
-    /// Whether the job's kernels can serve this next attempt, as they then will.
-    pub fn survives_rollback(&self, attempt: u32) -> bool {
-        let mut kept_for = self.kept_for.lock();
-        *kept_for = (!self.has_changes_to_undo.load(Relaxed)).then_some(attempt);
-        self.is_replaced.store(kept_for.is_none(), Relaxed);
-        kept_for.is_some()
-    }
-
-    pub fn is_log(&self, path: &Path) -> bool {
-        self.logs.lock().contains(path)
-    }
-}
-
-/// The job of a thread's latest task, and the means to undo that task.
-#[derive(Default)]
-pub struct Context {
-    job: Arc<JobFiles>,
-    /// The one before it, whose hosts may not have ended yet.
-    former: Option<Arc<JobFiles>>,
-    undo: Option<Undo>,
-    check: Option<AttemptCheck>,
-    /// Why the task's changes may not be on disk.
-    unsynced: Option<String>,
-}
-
-impl Context {
-    pub fn new(check: Option<AttemptCheck>) -> Self {
-        Self { check, ..Self::default() }
-    }
-
-    pub fn begin_task(&mut self, job: &Arc<JobFiles>, task: Option<(Lineage, PartitionId)>) {
-        // Cloning for every task would have all the cores write to one reference count.
-        if !Arc::ptr_eq(&self.job, job) {
-            (self.former, self.undo) = (Some(std::mem::replace(&mut self.job, job.clone())), None);
-        }
-        match (&mut self.undo, task) {
-            (Some(undo), Some(task)) if undo.is_unused() => (undo.lineage, undo.partition) = task,
-            _ => self.undo = task.map(|it| Undo::new(it, job.undo.clone(), self.check.clone())),
-        }
-    }
-
-    /// Undoes the changes of earlier attempts, unless a task of this one has seen to that.
-    pub fn restore_all(&mut self) -> io::Result<()> {
-        let due = self.job.unrestored.load(Relaxed);
-        let Some(undo) = self.undo.as_mut().filter(|it| u64::from(it.lineage.attempt) + 1 == due)
-        else {
-            return Ok(());
-        };
-        let outcome = undo.restore_all();
-        undo.fence.close_own();
-        outcome.map(|()| _ = self.job.unrestored.compare_exchange(due, 0, Relaxed, Relaxed))
-    }
-
-    /// Whether an attempt may have come before the task's.
-    pub fn is_replay(&self) -> bool {
-        self.undo.as_ref().is_some_and(|it| it.lineage.attempt > 0)
-    }
-
-    pub fn take_unsynced(&mut self) -> Option<String> {
-        self.unsynced.take()
-    }
-
-    pub fn without_undo(&self) -> Self {
-        Self { job: self.job.clone(), former: None, undo: None, check: None, unsynced: None }
-    }
-
-    /// Lets a change go on, in such a way that it fails if a later attempt has come to the file.
-    pub fn allow_change(&mut self, access: Access, path: &Path) -> io::Result<Answer> {
-        let Some(undo) = &mut self.undo else { return Ok(Answer::Proceed) };
-        // This spares `mkdir -p` a gate on every file system along its way.
-        if access == Access::MakeFolder && is_there(path) {
-            return Ok(Answer::Deny(libc::EEXIST));
-        }
-        let Some(gate) = undo.gate(path)? else { return Ok(Answer::Proceed) };
-        undo.fence.confirm_if_stale(undo.lineage)?;
-        // If it is closed already, the call is better diverted than left to fail.
-        gate.check().map(|()| Answer::Through(gate))
-    }
-
-    /// Whether this call could destroy a result that the job's export names.
-    pub fn endangers_export(&self, access: Access, path: &Path) -> bool {
-        let is_removal = matches!(access, Access::Remove | Access::MoveAway);
-        let (results, path) = (&self.job.exported_results, path.to_string_lossy());
-        (is_removal || matches!(access, Access::Replace | Access::Update))
-            && results.lock().is_at_stake(&path, is_removal, stencil_paths::size_of_data)
-    }
-
-    /// Copies such a result out of the way, if the exported set-up wrote it too. Says whether it has.
-    pub fn set_result_aside(&mut self, path: &Path) -> io::Result<bool> {
-        let version = self.job.exported_results.lock().of_set_up(&path.to_string_lossy());
-        self.undo.as_mut().filter(|_| version.is_some()).map_or(Ok(false), |it| it.set_aside(path))
-    }
-
-    pub fn hold(&mut self, path: &Path) -> io::Result<()> {
-        self.undo.iter_mut().try_for_each(|undo| undo.hold(path))
-    }
-
-    /// Whether the task's attempt is known to be over.
-    pub fn is_lost(&self) -> bool {
-        self.undo.as_ref().is_some_and(|it| it.fence.is_lost())
-    }
-
-    /// Asks the leader whether the task's attempt is over.
-    pub fn ask_if_lost(&mut self) -> bool {
-        self.undo.as_mut().is_some_and(|it| it.fence.confirm(it.lineage).is_err())
-    }
-
-    /// Keeps the kernels of a lost task from serving a later attempt. Returns false if they do already.
-    pub fn retire_kernels(&self) -> bool {
-        let kept_for = self.job.kept_for.lock();
-        self.job.has_changes_to_undo.store(true, Relaxed);
-        kept_for.is_none() || *kept_for == self.undo.as_ref().map(|it| it.lineage.attempt)
-    }
-
-    /// Whether only kernels that a rollback has replaced have opened this log.
-    pub fn is_log_of_replaced(&self, path: &Path) -> bool {
-        let mut jobs = [&self.job].into_iter().chain(&self.former);
-        jobs.find(|it| it.is_log(path)).is_some_and(|it| it.is_replaced.load(Relaxed))
-    }
-
-    pub fn close_gates(&mut self) {
-        self.undo.iter_mut().for_each(|it| it.fence.close_own());
-    }
-
-    pub fn versions(&self) -> &Versions {
-        &self.job.versions
-    }
-
-    pub fn add_cache(&self, folder: &Path) {
-        self.job.caches.lock().insert(folder.into());
-    }
-
-    pub fn is_in_cache(&self, path: &Path) -> bool {
-        self.job.caches.lock().iter().any(|it| path.starts_with(it))
-    }
-
-    pub fn add_log(&self, path: &Path) {
-        self.job.logs.lock().insert(path.into());
-    }
-
-    pub fn has_logs(&self) -> bool {
-        !self.job.logs.lock().is_empty()
-    }
-
-    pub fn is_log(&self, path: &Path) -> bool {
-        self.job.is_log(path)
-    }
-}
+/// A worker asks the leader again before a change if its answer is older, since it may have been
+/// paused meanwhile. That keeps a lost task from adding to a log, or from making a folder.
+const ANSWER_AGE_MAX: Duration = Duration::from_millis(100);
 
 /// A [`FileUse`] whose task is not known yet.
 pub struct Noted {
@@ -210,7 +26,6 @@ pub struct Noted {
     found: Option<Version>,
     change: Option<FileChange>,
     left: Option<Version>,
-    prior: Option<Prior>,
     set_up: Option<u64>,
     is_once: bool,
 }
@@ -226,9 +41,11 @@ impl Noted {
     }
 
     pub fn by(self, task: &Task<'_>) -> FileUse {
-        let Self { path, found, change, left, prior, set_up, is_once } = self;
+        let Self { path, found, change, left, set_up, is_once } = self;
         // Copies that each update what they have read do not add up to one call.
-        let is_update = change.is_some() && matches!(found, Some(Version::Contents { .. }));
+        let is_update = change.is_some() && found.is_some_and(Version::was_read);
+        // A library looks at a file before it writes it.
+        let found = found.filter(|_| change.is_none() || is_update || set_up.is_some());
         FileUse {
             serial: task.lineage.map(|it| it.serial).unwrap_or_default(),
             kernel: task.launch.kernel,
@@ -238,188 +55,256 @@ impl Noted {
             change,
             left,
             set_up,
-            prior,
+            prior: None,
+            is_write_once: true,
         }
     }
 }
 
+/// Why a task fails, with the remedy.
+pub struct Refusal(pub String);
+
+impl Refusal {
+    pub fn of(breach: Breach, path: &Path) -> Self {
+        Self(format!("it {}", breach.at(&path.to_string_lossy())))
+    }
+}
+
+impl From<io::Error> for Refusal {
+    fn from(error: io::Error) -> Self {
+        Self(format!(
+            "its files cannot be put on disk ({error}); write to a folder in which you can make \
+             files, mend that disk or free some space on it, and use `stencil retry`"
+        ))
+    }
+}
+
 /// The most that a task has done to a path.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Effect {
+    #[default]
     None,
     MadeFolder,
     Appended,
-    Updated,
     /// Nothing that was there before can be seen any more.
     Replaced,
 }
 
+#[derive(Default)]
 struct Entry {
-    /// What was there before the task changed it.
-    original: Version,
-    /// Whether nothing was. A link that leads nowhere has no version either.
+    /// Whether nothing was there before the task.
     was_vacant: bool,
     found: Option<Version>,
-    asked: Asked,
     effect: Effect,
-    /// Whether this task made the copy by which the path would be put back.
-    has_made_copy: bool,
-    /// Whether a call would have done more than append, even if it was sure to fail.
-    was_to_be_rewritten: bool,
-    prior: Option<Prior>,
-    /// Whether it has added to what was there, and the note of that until it does something else.
-    has_appended: bool,
-    span: Option<OpenSpan>,
-    count: Option<Count>,
-    /// Whether it has set permissions or times.
-    is_adjusted: bool,
+    /// Whether the task has opened or listed it, since it last replaced it or before.
+    is_read: bool,
+    /// Whether the task had listed its folder before it changed it.
+    is_after_listing: bool,
+    /// Whether the task is shown nothing, although later work has left something there.
+    is_hidden: bool,
+}
+
+impl Entry {
+    /// Whether all that is there is the task's work.
+    fn is_own(&self) -> bool {
+        self.was_vacant || self.effect == Effect::Replaced
+    }
+
+    /// Call it for a name that the task makes.
+    fn check_not_listed(&self, path: &Path, context: &Context) -> Result<(), Refusal> {
+        let is_listed = path.parent().is_some_and(|it| context.was_used(READ, it));
+        match (is_listed || self.is_after_listing) && !context.is_committed() {
+            true => Err(Refusal::of(Breach::ChangesListed, path)),
+            false => Ok(()),
+        }
+    }
 }
 
 #[derive(Default)]
 pub struct Ledger {
     entries: BTreeMap<PathBuf, Entry>,
-    /// The folder that the last call has begun to rename.
-    moving: Option<PathBuf>,
-    /// Whether it may have added to a log uncounted: through a process that it has started, or a
-    /// descriptor that it still had open when it was stopped or fenced.
-    pub has_uncounted: bool,
+    pub drafts: Drafts,
+    /// If the last call has begun a rename, whether that has anything to rename.
+    moving: Option<bool>,
 }
 
 impl Ledger {
-    /// Prepares for a call. The path is first put back, if an earlier attempt has changed it.
+    /// Where the task finds what `path` names.
+    fn place(&self, path: &Path) -> PathBuf {
+        // Other tasks may add to the same log.
+        let entry = self.entries.get(path);
+        let is_log = entry.is_some_and(|it| it.effect == Effect::Appended && !it.is_hidden);
+        let draft = self.drafts.place_of(path);
+        draft
+            .filter(|_| !(is_log && path.parent().is_some_and(Path::is_dir)))
+            .unwrap_or(path.into())
+    }
+
+    /// Begins the entry of `path`, and shows the task what its first run found there.
+    pub fn meet(&mut self, path: &Path, context: &Context) -> io::Result<bool> {
+        if let Some(entry) = self.entries.get(path) {
+            return Ok(entry.is_hidden && entry.effect == Effect::None);
+        }
+        if let Some(folder) = path.parent().filter(|it| context.is_made_later(it)) {
+            self.meet(folder, context)?;
+        }
+        let has_draft = self.drafts.place_of(path).is_some();
+        let hides = |it| self.entries.get(it).is_some_and(|it| it.is_hidden) && is_folder(it);
+        let is_hidden = match has_draft {
+            true => path.ancestors().any(hides) && !context.has_been_log(path),
+            false => is_there(path) && context.is_made_later(path),
+        };
+        if is_hidden && !has_draft {
+            self.drafts.begin(path, context)?;
+        }
+        let was_vacant = !is_there(&self.place(path));
+        self.entries.insert(path.into(), Entry { was_vacant, is_hidden, ..Entry::default() });
+        Ok(is_hidden)
+    }
+
+    /// Notes a call, and sends it to a draft if it needs one.
     pub fn note(
         &mut self,
         access: Access,
         path: &Path,
-        context: &mut Context,
-        mut originals: Option<&mut Originals>,
-    ) -> io::Result<()> {
-        if let Some(undo) = &mut context.undo {
-            undo.restore(path)?;
-            if matches!(access, Access::List | Access::MoveAway | Access::Remove) {
-                undo.restore_contents(path)?;
+        context: &Context,
+    ) -> Result<Answer, Refusal> {
+        self.meet(path, context)?;
+        let place = self.place(path);
+        let moved = (access == Access::MoveAway).then(|| is_there(&place));
+        let (access, is_renamed) = match std::mem::replace(&mut self.moving, moved) {
+            Some(false) => (Access::Look, false),
+            it => {
+                (effective(access, &place, self.entries[path].is_own(), it.is_some()), it.is_some())
             }
+        };
+        if context.task.is_some() {
+            self.prepare(access, path, is_renamed, context)?;
         }
-        let rewrites =
-            matches!(access, Access::Update | Access::Replace | Access::MoveAway | Access::Remove);
-        let call = access;
-        let access = if is_futile(access, path) { Access::Look } else { access };
-        originals.iter_mut().for_each(|it| it.note(access, path));
-        self.enter(access, path, context)?;
-        if let Some(entry) = self.entries.get_mut(path) {
-            entry.was_to_be_rewritten |= rewrites;
-            entry.asked = entry.asked.after(call);
+        let is_listed = |it| self.entries.get(it).is_some_and(|it| it.is_read && !it.was_vacant);
+        let is_after_listing = path.parent().is_some_and(is_listed);
+        let entry = self.entries.get_mut(path).expect("it has been met");
+        let reads = matches!(access, Access::List | Access::Read | Access::Run);
+        let is_new = if reads { !entry.is_read } else { entry.found.is_none() };
+        if (reads || access == Access::Look) && is_new && entry.effect == Effect::None {
+            entry.found = Some(context.job.versions.of(&place, access));
         }
-        match (self.moving.take(), access) {
-            (_, Access::MoveAway) if is_folder(path) => self.moving = Some(path.into()),
-            (Some(folder), Access::Replace) => self.move_contents(&folder, path, context)?,
+        // If the task goes on to replace it, a replay must not add to the result.
+        if access == Access::Append && entry.was_vacant {
+            entry.found.get_or_insert(Version::Absent);
+        }
+        // A folder is also opened in order to sync it.
+        entry.is_read |= access == Access::List && is_folder(&place) || reads && place.is_file();
+        let effect = match access {
+            Access::MakeFolder => Effect::MadeFolder,
+            Access::Append => Effect::Appended,
+            Access::Update | Access::Replace | Access::MoveAway | Access::Remove => {
+                Effect::Replaced
+            }
+            _ => Effect::None,
+        };
+        entry.is_after_listing |= is_after_listing && entry.effect == Effect::None;
+        entry.effect = entry.effect.max(effect);
+        let place = self.place(path);
+        Ok(if place == path { Answer::Proceed } else { Answer::Redirect(place) })
+    }
+
+    fn prepare(
+        &mut self,
+        access: Access,
+        path: &Path,
+        is_renamed: bool,
+        context: &Context,
+    ) -> Result<(), Refusal> {
+        let (entry, has_draft) = (&self.entries[path], self.drafts.place_of(path).is_some());
+        let (is_own, is_first) = (entry.is_own(), entry.effect == Effect::None);
+        let is_real_folder = !has_draft && is_folder(path);
+        let is_read = || entry.is_read || !context.is_committed() && context.was_used(READ, path);
+        let has_other_names = stores::has_other_names(&self.place(path));
+        let breach = match access {
+            Access::Read | Access::Run if !is_own && !entry.is_read => {
+                context.was_used(LOG, path).then_some(Breach::ReadsLog)
+            }
+            Access::Update | Access::MoveAway if !is_own => Some(Breach::Updates),
+            Access::Update | Access::Append | Access::Replace if !is_renamed && has_other_names => {
+                Some(Breach::Updates)
+            }
+            Access::Remove if !is_own && is_real_folder => Some(Breach::Removes),
+            Access::Append | Access::Replace | Access::Remove if is_first && is_read() => {
+                Some(Breach::ChangesRead)
+            }
+            Access::Replace | Access::Remove if !is_own && !context.is_committed() => {
+                let is_log = entry.effect == Effect::Appended || context.was_used(LOG, path);
+                is_log.then_some(Breach::ReplacesLog)
+            }
+            _ => None,
+        };
+        breach.map_or(Ok(()), |it| Err(Refusal::of(it, path)))?;
+        if access.is_change() {
+            context.confirm(ANSWER_AGE_MAX)?;
+        }
+        match access {
+            Access::List | Access::MoveAway | Access::Remove if is_real_folder => {
+                self.publish_below(path, context)?;
+            }
+            Access::MakeFolder if is_first && is_own && !has_draft && !context.is_committed() => {
+                context.before_making(path)?;
+            }
+            Access::Append if is_first && !entry.is_hidden => self.drafts.discard(path),
+            // What it has published already, or a log that it has begun, the task just removes.
+            Access::Remove if is_own => {}
+            Access::Replace | Access::Remove if !(has_draft || is_real_folder) => {
+                let place = self.drafts.begin(path, context)?;
+                // The call must find a file with the old one's permissions.
+                if let Some(old) = path.symlink_metadata().ok().filter(|_| !is_renamed) {
+                    fs::write(&place, "")?;
+                    old.is_file().then(|| fs::set_permissions(place, old.permissions()));
+                }
+            }
             _ => {}
         }
         Ok(())
     }
 
-    fn move_contents(&mut self, from: &Path, to: &Path, context: &mut Context) -> io::Result<()> {
-        for entry in from.read_dir()? {
-            let name = entry?.file_name();
-            let (from, to) = (from.join(&name), to.join(name));
-            self.note(Access::MoveAway, &from, context, None)?;
-            context.undo.iter_mut().try_for_each(|undo| undo.restore(&to))?;
-            self.enter(Access::Replace, &to, context)?;
-            if self.moving.take().is_some() {
-                self.move_contents(&from, &to, context)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn enter(&mut self, access: Access, path: &Path, context: &mut Context) -> io::Result<()> {
-        let Context { job, undo, .. } = context;
-        let entry = self.entries.entry(path.into()).or_insert_with(|| {
-            let original = job.versions.of(path, Access::Look);
-            let entry = Entry::new(original, undo.as_mut().and_then(|it| it.prior(path)));
-            Entry { was_vacant: entry.was_vacant && !is_there(path), ..entry }
-        });
-        let found_earlier = entry.found;
-        let reads = matches!(access, Access::List | Access::Read | Access::Run | Access::MoveAway);
-        let is_vague = matches!(entry.original, Version::File { .. } | Version::Folder);
-        if (reads || access == Access::Update) && is_vague && entry.effect < Effect::Updated {
-            // What the task has added itself is no part of what it found.
-            let len = entry
-                .original
-                .file_len()
-                .filter(|&it| entry.has_appended && it <= HASHED_BYTES_MAX);
-            let start = len.and_then(|len| Versions::hash(File::open(path).ok()?.take(len)).ok());
-            entry.original = start.unwrap_or_else(|| job.versions.of(path, access));
-        }
-        if let Some(prior) = entry.prior.as_mut().filter(|_| entry.effect == Effect::None) {
-            let is_blind = matches!(access, Access::Replace | Access::MakeFolder);
-            prior.version = (!is_blind).then_some(entry.original).or(prior.version);
-            prior.view.take_if(|_| has_other_names(path));
-        }
-        if reads && entry.effect < Effect::Replaced {
-            entry.found = Some(entry.original);
-        } else if matches!(access, Access::Look | Access::Adjust | Access::Remove)
-            && entry.effect == Effect::None
-        {
-            entry.found.get_or_insert(entry.original);
-        }
-        let effect = match access {
-            Access::Look | Access::List | Access::Read | Access::Run | Access::Adjust => {
-                Effect::None
-            }
-            Access::MakeFolder => Effect::MadeFolder,
-            Access::Append => Effect::Appended,
-            Access::Update => Effect::Updated,
-            Access::Replace | Access::MoveAway | Access::Remove => Effect::Replaced,
+    /// Gives the drafts below `folder` their names now, since the task needs to see those.
+    pub fn publish_below(&mut self, folder: &Path, context: &Context) -> Result<(), Refusal> {
+        let is_due = |path: &&PathBuf| {
+            let is_changed = self.entries.get(*path).is_some_and(|it| it.effect > Effect::None);
+            let (is_written, is_real) = (is_there(&self.place(path)), is_there(path));
+            let is_news = !(context.is_committed() && is_real);
+            path.starts_with(folder) && is_changed && is_news && (is_written || is_real)
         };
-        let is_first_change = effect >= Effect::Appended && entry.effect < Effect::Appended;
-        if let Some(undo) = undo.as_ref().filter(|_| is_first_change && !entry.has_appended) {
-            let seen = (entry.original, found_earlier, entry.asked);
-            job.marker.before_change((access, path), seen, undo.lineage, &job.versions);
-        }
-        let is_new_folder = effect == Effect::MadeFolder && entry.was_vacant;
-        let begins_span = effect == Effect::Appended && entry.effect < effect;
-        let adjusts = access == Access::Adjust && entry.effect < Effect::Replaced;
-        let is_copied = effect >= Effect::Updated || is_new_folder;
-        if let Some(undo) = undo.as_mut().filter(|_| is_copied || begins_span || adjusts) {
-            job.has_changes_to_undo.store(true, Relaxed);
-            if is_copied {
-                // A descriptor that is still open has not told its count.
-                entry.end_span(path, false);
-                entry.has_made_copy |= undo.keep(path)?;
-            } else if begins_span {
-                entry.span = undo.begin_span(path, entry.has_appended)?;
-            } else {
-                undo.keep_attributes(path, entry.effect >= Effect::Appended)?;
+        let due = Vec::from_iter(self.drafts.paths().filter(is_due).cloned());
+        for path in &due {
+            let (entry, place) = (&self.entries[path], self.place(path));
+            match (is_there(&place), entry.was_vacant) {
+                (false, false) => return Err(Refusal::of(Breach::Removes, path)),
+                (true, true) if !context.is_committed() => {
+                    entry.check_not_listed(path, context)?;
+                    // A replay could not rename its folder over this one.
+                    let matters = entry.found.is_some() || entry.is_hidden || is_folder(&place);
+                    if matters || context.was_used(MISSED, path) {
+                        context.before_making(path)?;
+                    }
+                }
+                _ => {}
             }
+            stores::hand_over_all(&place)?;
         }
-        entry.has_appended |= begins_span;
-        entry.is_adjusted |= access == Access::Adjust;
-        if effect >= Effect::Appended && effect > entry.effect {
-            undo.iter_mut().try_for_each(|undo| undo.begin_change(path))?;
-        }
-        entry.effect = entry.effect.max(effect);
-        Ok(())
+        // A run that was cut short may have left what this one has made and removed.
+        let is_gone = |(path, entry): &(&PathBuf, &Entry)| {
+            let is_inside = || due.iter().any(|it| path.starts_with(it));
+            entry.effect == Effect::Replaced && is_inside() && !is_there(&self.place(path))
+        };
+        let gone = Vec::from_iter(self.entries.iter().filter(is_gone).map(|it| it.0.clone()));
+        self.drafts.publish(&due, context)?;
+        Ok(gone.iter().try_for_each(|it| stores::remove(it))?)
     }
 
-    /// Notes that the task has added to a log which was open already, in case it did not say so first.
-    pub fn note_addition(&mut self, path: &Path, context: &mut Context) -> io::Result<()> {
-        if self.entries.get(path).is_some_and(|it| it.effect >= Effect::Appended) {
-            return Ok(());
-        }
-        context.undo.iter_mut().try_for_each(|undo| undo.restore(path))?;
-        let entry = self.entries.entry(path.into()).or_insert(Entry::new(Version::Absent, None));
-        let prior = context.undo.as_mut().and_then(|it| it.prior(path));
-        (entry.has_appended, entry.prior) = (true, prior.map(|it| Prior { view: None, ..it }));
-        self.enter(Access::Append, path, context)
-    }
-
-    pub fn count_added(&mut self, path: &Path, len: u64, is_exact: bool) {
-        if let Some(entry) = self.entries.get_mut(path) {
-            let count = entry.count.get_or_insert(Count { len: 0, is_exact });
-            *count =
-                Count { len: count.len.saturating_add(len), is_exact: count.is_exact && is_exact };
-        }
+    /// Notes that the task adds to a log which was open already.
+    pub fn note_addition(&mut self, path: &Path) {
+        let entry = self.entries.entry(path.into()).or_default();
+        entry.effect = entry.effect.max(Effect::Appended);
     }
 
     pub fn has_changes(&self) -> bool {
@@ -427,161 +312,112 @@ impl Ledger {
     }
 
     pub fn unchanged_paths(&self) -> Vec<PathBuf> {
-        self.entries
-            .iter()
-            .filter(|it| it.1.effect == Effect::None)
-            .map(|it| it.0.clone())
-            .collect()
+        let unchanged = self.entries.iter().filter(|it| it.1.effect == Effect::None);
+        unchanged.map(|it| it.0.clone()).collect()
     }
 
     pub fn has_used(&self, path: &Path) -> bool {
         self.entries.contains_key(path)
     }
 
-    /// Whether the task has read what was at the path before it.
-    pub fn has_read(&self, path: &Path) -> bool {
-        self.entries.get(path).is_some_and(|it| it.found.is_some_and(Version::was_read))
-    }
-
     /// Whether the task has done more to the path than append.
     pub fn has_rewritten(&self, path: &Path) -> bool {
-        self.entries.get(path).is_some_and(|it| it.effect >= Effect::Updated)
+        self.entries.get(path).is_some_and(|it| it.effect == Effect::Replaced)
     }
 
-    /// A path that the task has rewritten, or tried to, and whose name `message` mentions.
-    pub fn rewritten_in(&self, message: &str) -> Option<&Path> {
-        let is_named = |path: &Path| {
-            path.file_name().is_some_and(|name| message.contains(&*name.to_string_lossy()))
-        };
-        let found = self.entries.iter().find(|(path, it)| it.was_to_be_rewritten && is_named(path));
-        found.map(|(path, _)| &**path)
+    /// Whether `path` lies in a folder that the task has made.
+    pub fn is_in_own_folder(&self, path: &Path) -> bool {
+        let folder = path.parent().and_then(|it| self.entries.get(it));
+        folder.is_some_and(|it| it.was_vacant && it.effect == Effect::MadeFolder)
     }
 
-    /// Puts the task's changes on disk, so that whatever covers the task covers them too.
-    fn sync(&self) -> Result<(), String> {
-        let mut changed = BTreeSet::new();
-        for (path, entry) in &self.entries {
-            let is_new = entry.was_vacant && entry.effect > Effect::None;
-            if is_new && !is_there(path) {
-                continue;
-            }
-            let has_other_name = is_new || entry.effect == Effect::Replaced;
-            if has_other_name || entry.effect >= Effect::Appended {
-                stencil_paths::umask::hand_over(path, stencil_paths::umask::adopted().as_ref());
-            }
-            if has_other_name || entry.effect >= Effect::Appended || entry.is_adjusted {
-                changed.extend(path.ancestors().take(1 + usize::from(has_other_name)));
-            }
-        }
-        changed.into_iter().rev().try_for_each(|path| {
-            stencil_durable::sync_if_stored(path).map_err(|error| {
-                format!(
-                    "its changes to `{}` cannot be put on disk ({error}); mend that disk or free \
-                     some space on it, and use `stencil retry`",
-                    path.display()
-                )
-            })
-        })
+    /// Leaves the real file as it is, whatever the task has written there.
+    pub fn withdraw(&mut self, path: &Path) {
+        self.drafts.discard(path);
+        self.entries.remove(path);
     }
 
-    /// Compares each path with what was there before.
-    pub fn finish(self, context: &mut Context) -> Vec<Noted> {
-        if stores::is_on_node()
-            && let Err(why) = self.sync()
-        {
-            context.unsynced = Some(why);
-        }
+    /// Publishes the task's files, so that whatever covers the task covers them too.
+    pub fn finish(mut self, context: &Context) -> Result<Vec<Noted>, Refusal> {
         let mut all: Vec<Noted> = Vec::new();
-        for (path, mut entry) in self.entries {
-            entry.end_span(&path, !self.has_uncounted && !context.is_lost());
-            let (found, change) = entry.outcome(&path, &context.job.versions);
-            // A copy of an unchanged file could only undo what someone else does to it.
-            let is_as_it_was = matches!(change, None | Some(FileChange::Temporary));
-            if entry.has_made_copy && is_as_it_was && !entry.has_appended {
-                context.undo.iter_mut().for_each(|undo| undo.discard(&path));
-            } else if entry.effect >= Effect::Appended {
-                context.undo.iter_mut().for_each(|undo| undo.end_change(&path));
+        for (path, entry) in &self.entries {
+            let (place, versions) = (self.place(path), &context.job.versions);
+            let is_gone = entry.effect == Effect::Replaced && !is_there(&place);
+            let change = match entry.effect {
+                Effect::None => None,
+                Effect::MadeFolder => Some(FileChange::MadeFolder),
+                Effect::Appended => {
+                    place.metadata().ok().map(|it| FileChange::Appended { len: it.len() })
+                }
+                _ if is_gone => Some(FileChange::Temporary),
+                _ => Some(FileChange::Written),
+            };
+            // Whether a shared folder or log exists yet depends on other tasks.
+            let is_shared = matches!(entry.effect, Effect::MadeFolder | Effect::Appended);
+            let found = entry.found.filter(|it| !is_shared || it.was_read());
+            if context.task.is_some() {
+                note_for_others(path, entry, (found, change), context)?;
             }
             let temporary = all.last().filter(|it| it.change == Some(FileChange::Temporary));
             let is_inside_temporary = temporary.is_some_and(|it| path.starts_with(&it.path));
             if (found.is_some() || change.is_some()) && !is_inside_temporary {
-                let is_output = matches!(change, Some(FileChange::Written | FileChange::Removed));
-                let left = (is_output && context.undo.is_some())
-                    .then(|| context.job.versions.of(&path, Access::Read));
-                let prior = entry.prior.map(|it| Prior {
-                    view: it.view.filter(|_| change.is_none() || !has_other_names(&path)),
-                    may_be_ahead: it.may_be_ahead && it.version.is_some(),
-                    ..it
-                });
-                all.push(Noted { path, found, change, left, prior, set_up: None, is_once: false });
+                let is_output = change == Some(FileChange::Written);
+                let is_published = context.lineage().is_some() && !context.is_committed();
+                let left = (is_output && is_published).then(|| versions.of(&place, Access::Read));
+                let (path, set_up, is_once) = (path.clone(), None, false);
+                all.push(Noted { path, found, change, left, set_up, is_once });
             }
         }
-        all
-    }
-}
-
-impl Entry {
-    fn new(original: Version, prior: Option<Prior>) -> Self {
-        Self {
-            original,
-            was_vacant: original == Version::Absent,
-            found: None,
-            asked: Asked::Never,
-            effect: Effect::None,
-            has_made_copy: false,
-            was_to_be_rewritten: false,
-            prior,
-            has_appended: false,
-            span: None,
-            count: None,
-            is_adjusted: false,
+        if !context.is_committed() {
+            self.publish_below("/".as_ref(), context)?;
         }
+        let read =
+            self.entries.iter().filter(|it| it.1.is_read && it.1.effect <= Effect::MadeFolder);
+        read.filter(|_| context.task.is_some()).for_each(|it| context.note_use(READ, it.0));
+        Ok(all)
     }
+}
 
-    fn end_span(&mut self, path: &Path, has_heard_all: bool) {
-        let Count { len, is_exact } = self.count.unwrap_or_default();
-        if let Some(span) = self.span.take() {
-            span.end(path, Count { len, is_exact: is_exact && has_heard_all });
+/// What a call amounts to, given what is at its `place`. One that is sure to fail is a look.
+fn effective(access: Access, place: &Path, is_own: bool, is_renamed: bool) -> Access {
+    let status = place.symlink_metadata().ok();
+    let has_folder = || place.parent().is_some_and(is_writable);
+    match (access, status) {
+        (Access::MoveAway | Access::Remove, None) => Access::Look,
+        (Access::Replace | Access::Append | Access::MakeFolder, None) if !has_folder() => {
+            Access::Look
         }
-    }
-
-    fn outcome(&self, path: &Path, versions: &Versions) -> (Option<Version>, Option<FileChange>) {
-        // Whether a shared folder or log exists yet, and how long that is, depends on other tasks.
-        let if_read = self
-            .found
-            .filter(|it| !matches!(it, Version::Absent | Version::Folder | Version::File { .. }));
-        match self.effect {
-            Effect::None => (self.found, None),
-            Effect::MadeFolder => (if_read, Some(FileChange::MadeFolder)),
-            Effect::Appended => {
-                let len = versions.of(path, Access::Look).file_len();
-                (if_read, len.map(|len| FileChange::Appended { len }))
-            }
-            Effect::Updated
-                if !self.has_appended && versions.of(path, Access::Read) == self.original =>
-            {
-                (self.found, None)
-            }
-            _ if is_there(path) => (self.found, Some(FileChange::Written)),
-            _ if self.was_vacant => (None, Some(FileChange::Temporary)),
-            _ => (self.found, Some(FileChange::Removed)),
+        (Access::Replace | Access::Update, Some(it)) if it.is_dir() && !is_renamed => Access::Look,
+        (Access::Update, status) if !is_own && status.as_ref().is_none_or(|it| it.len() == 0) => {
+            Access::Replace
         }
+        _ => access,
     }
 }
 
-/// Whether the call is sure to fail, and so shows only that nothing is there.
-fn is_futile(access: Access, path: &Path) -> bool {
-    match access {
-        Access::MoveAway | Access::Remove | Access::Adjust => !is_there(path),
-        Access::Replace => !is_there(path) && !path.parent().is_some_and(is_writable),
-        _ => false,
+/// Leaves what later tasks must know of a path, and syncs a change that has had no draft.
+fn note_for_others(
+    path: &Path,
+    entry: &Entry,
+    (found, change): (Option<Version>, Option<FileChange>),
+    context: &Context,
+) -> Result<(), Refusal> {
+    match change {
+        Some(FileChange::Appended { .. }) if entry.is_read => {
+            return Err(Refusal::of(Breach::ReadsLog, path));
+        }
+        Some(FileChange::Appended { .. }) => context.note_use(LOG, path),
+        Some(FileChange::Temporary) if !entry.is_hidden => context.forget_making(path),
+        None if found == Some(Version::Absent) => context.note_use(MISSED, path),
+        _ => {}
     }
-}
-
-fn is_there(path: &Path) -> bool {
-    path.symlink_metadata().is_ok()
-}
-
-fn has_other_names(path: &Path) -> bool {
-    path.symlink_metadata().is_ok_and(|it| it.is_symlink() || (it.is_file() && it.nlink() > 1))
+    let is_direct = matches!(change, Some(FileChange::Appended { .. } | FileChange::MadeFolder));
+    if is_direct && entry.was_vacant {
+        entry.check_not_listed(path, context)?;
+        path.parent().map_or(Ok(()), stores::sync)?;
+    }
+    if is_direct && (entry.was_vacant || entry.effect == Effect::Appended) {
+        stores::hand_over(path)?;
+    }
+    Ok(())
 }

@@ -1,34 +1,29 @@
 //! Notes the files that tasks use, and holds tasks to the rules for them
-//! (`journal/files-of-tasks.md`).
+//! (`journal/one-rule-for-files.md`).
 //!
 //! Each thread that runs tasks has an [observer](stencil_paths::Observer). Native kernels, the
 //! thread's Python host and their programs all report to it, and a [monitor] answers them.
 
 mod claim;
-mod copy;
-mod fence;
+mod context;
+mod drafts;
 #[cfg(any(test, fuzzing))]
 #[path = "tests/fuzzing.rs"]
 pub mod fuzzing;
 mod kept;
 mod ledger;
-mod marker;
 mod monitor;
 mod observed;
 mod overlay;
 mod programs;
-mod refusal;
 mod repeat;
 mod request;
-mod rollback;
-mod spans;
 mod stores;
 pub(crate) mod thread;
-mod undo;
 
-pub use self::fence::AttemptCheck;
+pub(crate) use self::context::JobFiles;
+pub use self::context::{AttemptCheck, IS_READ_BY_SCRIPT};
 pub use self::kept::KeptFiles;
-pub(crate) use self::ledger::JobFiles;
 pub(crate) use self::monitor::Occasion;
 pub(crate) use self::observed::Observed;
 pub use self::request::FileRequest;

@@ -1,29 +1,26 @@
 //! Answers the calls of one thread's tasks, and judges each task as it ends.
 #![allow(unsafe_code)]
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::mem::take;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use stencil_forensics::tripwire;
-use stencil_model::files::Lineage;
+use stencil_model::files::Breach;
 use stencil_model::results::is_past_set_up;
-use stencil_model::{KernelError, PartitionId, Schema};
+use stencil_model::{KernelError, Schema};
 use stencil_paths::{Access, Answer, Call, Notice};
 
-use super::copy::is_writable;
-use super::fence::AttemptCheck;
+use super::context::{AttemptCheck, Context, JobFiles, TaskId};
 use super::kept::KeptFiles;
-use super::ledger::{Context, JobFiles, Ledger, Noted};
+use super::ledger::{Ledger, Noted, Refusal};
 use super::overlay::{Originals, Overlay};
 use super::programs::Programs;
-use super::refusal::naming;
 use super::repeat::Repeat;
 use super::request::FileRequest;
-use super::stores;
+use super::stores::has_other_names;
 
 /// A program whose output has been read may need a moment more to exit.
 const EXIT_TIME_MAX: Duration = Duration::from_secs(2);
@@ -59,8 +56,10 @@ pub struct Monitor {
     /// Whether anything has been heard since the last task was judged.
     has_news: bool,
     ledger: Ledger,
-    /// Those of its paths that are exempt. Changes there are undone, but are held to no rules.
-    exempt: BTreeSet<PathBuf>,
+    /// The exempt files that it has opened, each with whether it began by reading that.
+    exempt: BTreeMap<PathBuf, bool>,
+    /// The results of the job's export that it writes again, as the exported job's set-up did.
+    superseded: Vec<PathBuf>,
     set_up: Option<SetUp>,
     /// What the task's finished set-up calls have used.
     noted: Vec<Noted>,
@@ -74,10 +73,8 @@ pub struct Monitor {
     /// The private copies of the muted instance that is running.
     muted: Option<Overlay>,
     muted_refusal: Option<String>,
-    /// The private copies of a task whose attempt is over. To fail its calls could crash the worker.
-    lost: Overlay,
-    /// Whether the task has declared changes that the library cannot see, and so cannot fence.
-    has_unseen_changes: bool,
+    /// The private copies of a task that is refused. To fail its calls could crash the worker.
+    refused: Overlay,
     /// What stands for the logs, while a task of a ghost zone runs.
     private_logs: Option<Overlay>,
     originals: Option<Originals>,
@@ -96,7 +93,7 @@ impl Monitor {
         monitor: &Mutex<Self>,
         job: &Arc<JobFiles>,
         schema: &Schema,
-        lineage: Option<(Lineage, PartitionId)>,
+        task: Option<TaskId>,
         action: impl FnOnce() -> Result<T, KernelError>,
     ) -> Result<(T, Vec<Noted>), KernelError> {
         struct Scope<'a> {
@@ -113,8 +110,7 @@ impl Monitor {
         let mut scope =
             Scope { monitor, locked: None, was_paused: stencil_paths::set_paused(true) };
         let locked = scope.locked.insert(monitor.lock());
-        locked.context.begin_task(job, lineage);
-        locked.context.restore_all().map_err(|refusal| refusal.to_string())?;
+        locked.context.begin_task(job, task);
         locked.schema = Some(std::ptr::from_ref(schema).expose_provenance());
         let outcome = MutexGuard::unlocked(locked, action);
         if !take(&mut locked.has_news) {
@@ -127,10 +123,9 @@ impl Monitor {
         locked.finish(outcome)
     }
 
-    /// A read matters only if there may be something to put back first, or a private copy.
     pub fn hears_exempt(&self, access: Access) -> bool {
-        let may_differ = self.context.is_replay() || self.muted.is_some() || self.context.is_lost();
-        self.schema.is_some() && self.set_up.is_none() && (access.is_change() || may_differ)
+        let matters = access.is_change() || access == Access::Read || self.muted.is_some();
+        self.schema.is_some() && self.set_up.is_none() && matters
     }
 
     pub fn on_call(&mut self, &Call { access, ref path, is_exempt, .. }: &Call) -> Answer {
@@ -139,138 +134,104 @@ impl Monitor {
         if self.context.is_in_cache(path) || is_special() {
             return Answer::Proceed;
         }
-        if is_exempt {
-            // No note can be kept for such a file, and it is no reason to refuse the task.
-            if path.parent().is_some_and(|it| it.exists() && !is_writable(it)) {
-                return Answer::Proceed;
-            }
-            self.exempt.insert(path.clone());
-        }
         if access == Access::Append {
-            self.context.add_log(path);
+            self.context.job.logs.lock().insert(path.clone());
         }
-        self.answer_unless_lost(access, path).unwrap_or_else(|error| {
-            let number = error.raw_os_error().unwrap_or(libc::EIO);
-            self.refuse(naming(path, error).to_string());
-            Answer::Deny(number)
-        })
-    }
-
-    /// Prepares for an addition to a log that is open already, or notes one that `is_made`. Returns
-    /// whether the task is lost, so that its lines must be dropped.
-    fn on_addition(&mut self, path: &Path, is_made: bool) -> bool {
-        // Between tasks, only a host that is ending writes.
-        if self.schema.is_none() || self.trial.is_some() || !self.context.is_log(path) {
-            // A file that this task has made is its own, even if that name was a log before.
-            let is_own = self.ledgers().any(|it| it.has_rewritten(path));
-            return if is_own {
-                self.is_late_write(path)
-            } else {
-                self.context.is_log_of_replaced(path)
-            };
-        }
-        let mut plain = self.context.without_undo();
-        let (ledger, context) = match &mut self.set_up {
-            Some(it) if it.occasion != Occasion::Launch => (it.ledger.as_mut(), &mut plain),
-            Some(it) => (it.ledger.as_mut(), &mut self.context),
-            None => (Some(&mut self.ledger), &mut self.context),
-        };
-        let noted = ledger.map_or(Ok(()), |ledger| match is_made {
-            true => ledger.note_addition(path, context),
-            false => ledger.note(Access::Append, path, context, None),
-        });
-        if let Err(error) = noted.and_then(|()| context.allow_change(Access::Append, path))
-            && !self.context.ask_if_lost()
-        {
-            self.refuse(naming(path, error).to_string());
-        }
-        self.context.is_lost() && self.context.retire_kernels()
-    }
-
-    /// Whether the task is lost, and so may write no more to this file of its own.
-    fn is_late_write(&mut self, path: &Path) -> bool {
-        self.context.allow_change(Access::Update, path).is_err() && self.context.ask_if_lost()
-    }
-
-    fn answer_unless_lost(&mut self, access: Access, path: &Path) -> std::io::Result<Answer> {
-        if !self.context.is_lost() {
-            let answer = self.answer_through_gate(access, path);
-            if answer.is_ok() || !self.context.ask_if_lost() {
-                return answer;
+        if self.refusal.is_none() {
+            match self.answer(access, path, is_exempt) {
+                Ok(answer) => return answer,
+                Err(Refusal(why)) => self.refuse(why),
             }
-            tracing::info!(path = %path.display(), "fenced a task whose attempt is over");
         }
-        if self.has_unseen_changes && access == Access::Run {
-            return Ok(Answer::Deny(libc::ECANCELED));
+        // A static program would change the real files.
+        if access == Access::Run {
+            return Answer::Deny(libc::EACCES);
         }
-        if access.is_change() {
-            self.context.retire_kernels();
-        }
-        self.lost.answer(access, path, None)
+        let draft = self.ledger.drafts.place_of(path).filter(|it| !has_other_names(it));
+        let draft = draft.map(Answer::Redirect);
+        let answer = draft.or_else(|| self.refused.answer(access, path, None).ok());
+        answer.unwrap_or(Answer::Deny(libc::EACCES))
     }
 
-    fn answer_through_gate(&mut self, access: Access, path: &Path) -> std::io::Result<Answer> {
-        let answer = self.answer(access, path)?;
-        if answer != Answer::Proceed || !access.is_change() {
-            return Ok(answer);
-        }
-        // What a task makes of a later step's contents is not what it made in the exported job.
-        if self.context.endangers_export(access, path)
-            && !self.schema().is_none_or(is_past_set_up)
-            && (access == Access::Replace && self.ledger.has_read(path)
-                || !self.context.set_result_aside(path)?)
-        {
-            self.refuse(format!(
-                "the job is being resumed, so its set-up may not remove or overwrite `{}`: that \
-                 holds results from before the export. Write it only if it does not exist, or move \
-                 it away, and resume again",
-                path.display()
-            ));
-            return Ok(Answer::Deny(libc::EACCES));
-        }
-        if self.has_unseen_changes {
-            self.context.hold(path)?;
-        }
-        self.context.allow_change(access, path)
-    }
-
-    fn answer(&mut self, access: Access, path: &Path) -> std::io::Result<Answer> {
+    fn answer(&mut self, access: Access, path: &Path, is_exempt: bool) -> Result<Answer, Refusal> {
         if let Some(logs) = self.private_logs.as_mut().filter(|_| self.muted.is_none()) {
             let is_log = access == Access::Append && !self.ledger.has_rewritten(path);
             if is_log || logs.private(path).is_some() {
-                return logs.answer(access, path, None);
+                return Ok(logs.answer(access, path, None)?);
             }
+        }
+        if self.muted.is_none() && self.set_up.as_ref().is_none_or(|it| it.repeat.is_none()) {
+            self.spare_export(access, path)?;
         }
         let Some(SetUp { occasion, ledger, repeat, is_muted, .. }) = &mut self.set_up else {
-            let is_change =
-                || access.is_change() && !(access == Access::MakeFolder && path.exists());
-            let is_forbidden = self.trial.is_some() && is_change();
-            self.trial = self.trial.map(|has_tried| has_tried || is_forbidden);
-            if let Some(overlay) = &mut self.muted {
-                return overlay.answer(access, path, self.originals.as_ref());
-            }
-            if is_forbidden {
-                return Ok(Answer::Deny(libc::EROFS));
-            }
-            self.ledger.note(access, path, &mut self.context, self.originals.as_mut())?;
-            return Ok(Answer::Proceed);
+            return self.answer_task(access, path, is_exempt);
         };
+        let mut answer = Answer::Proceed;
         if let Some(ledger) = ledger.as_mut().filter(|_| !*is_muted) {
-            // Only a launch is sure to be made again after a rollback, so only that may be undone.
-            let mut plain = self.context.without_undo();
-            let context =
-                if *occasion == Occasion::Launch { &mut self.context } else { &mut plain };
-            ledger.note(access, path, context, None)?;
+            answer = ledger.note(access, path, &context_for(*occasion, &self.context))?;
         }
-        let Some(repeat) = repeat else { return Ok(Answer::Proceed) };
-        repeat.answer(access, path, *is_muted, self.context.versions())
+        let Some(repeat) = repeat else { return Ok(answer) };
+        Ok(repeat.answer(access, path, *is_muted, &self.context.job.versions)?)
+    }
+
+    fn answer_task(
+        &mut self,
+        access: Access,
+        path: &Path,
+        is_exempt: bool,
+    ) -> Result<Answer, Refusal> {
+        let is_change = || access.is_change() && !(access == Access::MakeFolder && path.exists());
+        let is_forbidden = self.trial.is_some() && is_change();
+        self.trial = self.trial.map(|has_tried| has_tried || is_forbidden);
+        if let Some(overlay) = &mut self.muted {
+            return Ok(overlay.answer(access, path, self.originals.as_ref())?);
+        } else if is_forbidden {
+            return Ok(Answer::Deny(libc::EROFS));
+        } else if is_exempt {
+            return self.answer_exempt(access, path);
+        }
+        let is_hidden = self.ledger.meet(path, &self.context)?;
+        if let Some(originals) = &mut self.originals {
+            if is_hidden { originals.hide(path) } else { originals.note(access, path) }
+        }
+        self.ledger.note(access, path, &self.context)
+    }
+
+    /// A library may keep its own files there, but a replay would repeat an update of one.
+    fn answer_exempt(&mut self, access: Access, path: &Path) -> Result<Answer, Refusal> {
+        let has_data = || path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
+        let is_read =
+            *self.exempt.entry(path.into()).or_insert_with(|| access == Access::Read && has_data());
+        let rewrites = matches!(access, Access::Update | Access::Replace | Access::Append);
+        match is_read && rewrites && self.context.task.is_some() {
+            true => Err(Refusal::of(Breach::ChangesRead, path)),
+            false => Ok(Answer::Proceed),
+        }
+    }
+
+    /// Keeps the tasks of a resumed set-up from destroying the results that its export names.
+    fn spare_export(&mut self, access: Access, path: &Path) -> Result<(), Refusal> {
+        let is_removal = matches!(access, Access::Remove | Access::MoveAway);
+        if !(is_removal || access == Access::Replace) || self.schema().is_none_or(is_past_set_up) {
+            return Ok(());
+        }
+        let (results, name) = (self.context.job.exported_results.lock(), path.to_string_lossy());
+        if !results.is_at_stake(&name, is_removal, stencil_paths::size_of_data) {
+            Ok(())
+        } else if results.of_set_up(&name).is_some() {
+            self.superseded.push(path.into());
+            Ok(())
+        } else {
+            Err(Refusal(format!(
+                "the job is being resumed, so its set-up may not remove or overwrite `{name}`: that \
+                 holds results from before the export. Write it only if it does not exist, or move \
+                 it away, and resume again"
+            )))
+        }
     }
 
     pub fn on_notice(&mut self, notice: Notice<'_>, pid: u32) -> bool {
         self.has_news = true;
-        if let Notice::Starting(_) | Notice::Child(_) = notice {
-            self.ledgers().for_each(|it| it.has_uncounted = true);
-        }
         match notice {
             Notice::Starting(program) => self.programs.expect(program),
             Notice::NotStarted(program) | Notice::Started(program) => self.programs.hear(program),
@@ -279,11 +240,7 @@ impl Monitor {
                 return postcard::from_bytes(bytes).is_ok_and(|it| self.on_request(it, pid));
             }
             Notice::Lost(path) => self.on_lost(path),
-            Notice::Adding(path) => return self.muted.is_none() && self.on_addition(path, false),
             _ if self.muted.is_some() => {}
-            Notice::Added { path, len, is_exact } => {
-                self.ledgers().for_each(|it| it.count_added(path, len, is_exact));
-            }
             Notice::Mapped(path) => self.mapped.push((pid, path.into())),
             Notice::Held(path) => self.on_held(path, false),
             Notice::HeldLog(path) => self.on_held(path, true),
@@ -300,7 +257,6 @@ impl Monitor {
         match request {
             FileRequest::Uses { paths, is_read_only } => {
                 self.programs.allow_static();
-                self.has_unseen_changes |= !is_read_only;
                 self.originals.iter_mut().for_each(Originals::give_up);
                 for path in paths.iter().map(Path::new) {
                     let path = path.canonicalize().unwrap_or_else(|_| stencil_paths::resolve(path));
@@ -309,7 +265,10 @@ impl Monitor {
             }
             FileRequest::Exempt(folder) => {
                 let inside = stencil_paths::resolve(&Path::new(&folder).join("any"));
-                inside.parent().inspect(|it| self.context.add_cache(it));
+                inside
+                    .parent()
+                    .into_iter()
+                    .for_each(|it| _ = self.context.job.caches.lock().insert(it.into()));
             }
             FileRequest::LackFolder(why) => self.lack_folder(why),
             FileRequest::BeginSetUp(key) => self.begin_set_up(key, Occasion::Host),
@@ -323,17 +282,20 @@ impl Monitor {
 
     /// Notes the calls that a program may be about to make unseen.
     fn declare(&mut self, path: PathBuf, is_read_only: bool, pid: u32) {
-        if path.is_dir() && !is_read_only {
+        let context = self.context.clone();
+        let is_own = self.ledgers().any(|it| it.is_in_own_folder(&path));
+        if !(is_read_only || is_own) {
             return self.refuse(format!(
-                "it gives `stencil.uses` the folder `{}`; name each file that may be written, or \
-                 add read_only=True",
+                "it gives `stencil.uses` `{}` to write, but a static program cannot be given a \
+                 draft; add read_only=True, and redirect its output, or have it write in a \
+                 `tempfile.TemporaryDirectory()` and copy the file from there",
                 path.display()
             ));
         }
-        let reading = if path.is_dir() { Access::List } else { Access::Read };
-        for access in [reading].into_iter().chain((!is_read_only).then_some(Access::Update)) {
-            self.on_call(&Call { access, path: path.clone(), pid, is_exempt: false });
-        }
+        let published = self.ledgers().try_for_each(|it| it.publish_below(&path, &context));
+        published.unwrap_or_else(|it| self.refuse(it.0));
+        let access = if path.is_dir() { Access::List } else { Access::Read };
+        self.on_call(&Call { access, path: path.clone(), pid, is_exempt: false });
         if !path.is_symlink() {
             let entries = path.read_dir().into_iter().flatten().flatten();
             entries.for_each(|entry| self.declare(entry.path(), true, pid));
@@ -350,27 +312,41 @@ impl Monitor {
     }
 
     fn on_held(&mut self, path: &Path, is_log: bool) {
-        if is_log && self.lost.real(path).is_some() && !self.context.retire_kernels() {
-            // The next attempt shares this kernel, whose lines would all go to the private file.
-            eprintln!(
-                "a task that was rolled back has kept a log open, so its worker starts again"
-            );
-            tripwire::send_anyway(libc::SIGKILL);
-        }
         let (ledger, repeat) = match &mut self.set_up {
             Some(it) => (it.ledger.as_mut(), it.repeat.as_ref()),
             None => (Some(&mut self.ledger), None),
         };
-        let privately_changed = repeat.and_then(|it| it.changed(path));
+        let drafted = ledger.as_ref().and_then(|it| it.drafts.path_of(path));
+        let changed = drafted.or_else(|| repeat.and_then(|it| it.changed(path)));
         let is_rewritten = ledger.as_ref().is_some_and(|it| it.has_rewritten(path));
         let is_known = ledger.as_ref().is_some_and(|it| it.has_used(path));
-        if is_log && !is_rewritten && privately_changed.is_none() {
-            self.on_addition(path, true);
-        } else if self.exempt.contains(path) {
-            // A library may keep its own files open.
-        } else if is_known || privately_changed.is_some() || self.context.is_log(path) {
-            self.held.get_or_insert(privately_changed.unwrap_or_else(|| path.into()));
+        let is_known_log = self.context.job.is_log(path) && !self.is_exempt(path);
+        if is_log && !is_rewritten && changed.is_none() {
+            let is_heard = is_known_log && self.trial.is_none();
+            self.ledgers().filter(|_| is_heard).for_each(|it| it.note_addition(path));
+        } else if is_known || changed.is_some() || is_known_log {
+            self.held.get_or_insert(changed.unwrap_or_else(|| path.into()));
         }
+    }
+
+    /// A library may keep its own files open.
+    fn is_exempt(&self, path: &Path) -> bool {
+        stencil_paths::is_exempt(path, &std::env::current_dir().unwrap_or_default())
+    }
+
+    /// Publishes a ledger's files unless the task is refused, and returns what it has used.
+    fn close(&mut self, mut ledger: Ledger, context: &Context) -> Vec<Noted> {
+        for (pid, place) in take(&mut self.mapped) {
+            let path = ledger.drafts.path_of(&place);
+            if (path.is_some() || ledger.has_rewritten(&place)) && is_mapped(pid, &place) {
+                self.held.get_or_insert(path.unwrap_or(place));
+            }
+        }
+        take(&mut self.superseded).iter().for_each(|it| ledger.withdraw(it));
+        if self.refusal.is_some() || self.held.is_some() {
+            return Vec::new();
+        }
+        ledger.finish(context).map_err(|it| self.refuse(it.0)).unwrap_or_default()
     }
 
     fn refuse(&mut self, why: String) {
@@ -397,9 +373,9 @@ impl Monitor {
 
     /// Returns why the call's effects cannot be trusted, if they cannot.
     pub fn end_set_up(&mut self, is_once: bool) -> Option<String> {
-        let SetUp { key, ledger, repeat, is_muted, .. } = self.set_up.take()?;
-        self.stamp_mapped();
-        let noted = ledger.into_iter().flat_map(|it| it.finish(&mut self.context));
+        let SetUp { key, occasion, ledger, repeat, is_muted } = self.set_up.take()?;
+        let context = context_for(occasion, &self.context);
+        let noted = ledger.map(|it| self.close(it, &context)).into_iter().flatten();
         let noted = noted.filter(|it| repeat.is_none() || !it.is_change());
         self.noted.extend(noted.map(|it| it.of_set_up(key, is_once)));
         let refusal = repeat?.into_refusal()?;
@@ -428,11 +404,11 @@ impl Monitor {
     }
 
     pub fn empty_private_logs(&self) {
-        super::overlay::empty_orphans(|it| self.context.is_log(it));
+        super::overlay::empty_orphans(|it| self.context.job.is_log(it));
     }
 
     pub fn has_logs(&self) -> bool {
-        self.context.has_logs()
+        !self.context.job.logs.lock().is_empty()
     }
 
     /// Begins or ends a trial. Returns whether the task has changed a file, or the trial tried to.
@@ -453,54 +429,29 @@ impl Monitor {
         self.originals.as_ref().is_some_and(|it| !it.are_complete())
     }
 
-    /// In tmpfs, a store through a mapping may move none of the times by which hashes are remembered.
-    fn stamp_mapped(&self) {
-        for path in self.mapped.iter().map(|it| &it.1).filter(|it| stores::is_in_memory(it)) {
-            // It changes only the time of the last change, and any account may do it.
-            _ = std::os::unix::fs::chown(path, None, None);
-        }
-    }
-
     /// Judges the task, which has had this `outcome`, and returns what it has used.
     fn finish<T>(
         &mut self,
-        mut outcome: Result<T, KernelError>,
+        outcome: Result<T, KernelError>,
     ) -> Result<(T, Vec<Noted>), KernelError> {
-        // A race can make a task fail, and the job then ends before its launch's uses are compared.
-        if let Err(error) = &mut outcome
-            && let Some(path) = self.ledger.rewritten_in(&error.message)
-        {
-            error.message += &format!(
-                "\nThe task was changing `{}`. If other partitions use that file too, put the \
-                 partition in the file's name",
-                path.display()
-            );
-        }
-        self.stamp_mapped();
-        for (pid, path) in take(&mut self.mapped) {
-            if self.ledger.has_rewritten(&path)
-                && !self.exempt.contains(&path)
-                && is_mapped(pid, &path)
-            {
-                self.held.get_or_insert(path);
-            }
-        }
-        self.ledger.has_uncounted |= outcome.is_err();
         let of_programs = take(&mut self.programs).finish();
-        let mut noted = take(&mut self.noted);
-        noted.extend(take(&mut self.ledger).finish(&mut self.context));
-        self.context.take_unsynced().into_iter().for_each(|why| self.refuse(why));
-        self.context.close_gates();
-        (self.lost, self.has_unseen_changes) = Default::default();
+        let (ledger, mut noted) = (take(&mut self.ledger), take(&mut self.noted));
+        noted.extend(self.close(ledger, &self.context.clone()));
         // A set-up call may choose a cache, and use it at once.
         noted.retain(|it| !self.context.is_in_cache(&it.path));
-        let exempt = take(&mut self.exempt);
-        noted.retain(|it| !it.path.ancestors().any(|it| exempt.contains(it)));
+        (self.refused, self.exempt) = Default::default();
         (self.set_up, self.originals, self.muted_refusal, self.trial) = Default::default();
         let leftover = self.held.take().as_deref().map(left_open).or(of_programs);
         let result = self.refusal.take().map_or(outcome, |why| Err(why.into()))?;
         leftover.map_or(Ok((result, noted)), |why| Err(why.into()))
     }
+}
+
+/// Only a launch is sure to be made again after a rollback, so only that is a task with drafts.
+fn context_for(occasion: Occasion, context: &Context) -> Context {
+    let mut own = context.clone();
+    own.task.take_if(|_| occasion != Occasion::Launch);
+    own
 }
 
 fn left_open(path: &Path) -> String {

@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use stencil_model::files::{FileChange, FileUse};
 use stencil_model::{Buffer, FieldId, Kernel, KernelError, Schema, Task};
 
-use super::ledger::{JobFiles, Noted};
+use super::context::JobFiles;
+use super::ledger::Noted;
 use super::thread;
 
 thread_local! {
@@ -36,9 +37,9 @@ impl Observed {
 
 impl Kernel for Observed {
     fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
-        let (schema, lineage) = (task.schema, task.lineage.map(|it| (*it, task.partition)));
+        let (schema, id) = (task.schema, Some((task.lineage.copied(), task.partition)));
         let run = || thread::with_logs(task.is_muted, || self.kernel.run(task));
-        let ((), mut noted) = thread::observe(&self.job, schema, lineage, run)?;
+        let ((), mut noted) = thread::observe(&self.job, schema, id, run)?;
         // A look at a log would otherwise seem to race with the owners' additions.
         noted.retain(|it| !task.is_muted || it.is_change() || !self.job.is_log(&it.path));
         if !self.has_run.load(Relaxed) {

@@ -154,6 +154,11 @@ impl Originals {
         }
     }
 
+    /// Notes that the task finds nothing at `path`, although later work has left something there.
+    pub fn hide(&mut self, path: &Path) {
+        self.has_given_up |= self.copies.cover(path).is_err();
+    }
+
     pub fn give_up(&mut self) {
         self.has_given_up = true;
     }

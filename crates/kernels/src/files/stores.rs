@@ -1,30 +1,21 @@
-//! The folders that hold the [copies for rollbacks](super::undo): where they lie, and when they go.
+//! The folders that list a job's [drafts](super::drafts) and hold its notes: where they lie, and
+//! when they go. MPI jobs keep their copies of files in such folders too.
 //!
 //! A job may end when none of its workers is left. So a node's data folder has a link to each store
 //! that its workers have made.
 
-use std::collections::BTreeSet;
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, Read, Write};
+use std::fs::{self, DirBuilder};
+use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use stencil_durable::Draft;
-use stencil_model::files::Lineage;
-use stencil_paths::Gate;
 pub use stencil_paths::stores::name_for;
-use stencil_paths::stores::{UNDO_PREFIX, entries, if_there, is_trusted, outermost, unless};
-
+use stencil_paths::stores::{UNDO_PREFIX, entries, if_there, is_trusted, outermost};
+use stencil_paths::umask;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::copy::Copy;
-use super::spans;
-
 const LINKS: &str = "undo";
-/// So much of its start tells a file from a later one with the same inode.
-const START_BYTES: u64 = 4096;
-const TMPFS: u32 = 0x0102_1994;
 
 static DATA_DIR: OnceLock<PathBuf> = OnceLock::new();
 static CLUSTER_MARK: OnceLock<String> = OnceLock::new();
@@ -64,154 +55,58 @@ pub fn delete_copies(data_dir: &Path, has_ended: impl Fn(u64) -> bool) {
 }
 
 fn delete(store: &Path) -> io::Result<()> {
-    // A disk that is too full for the notes must still be freed.
-    attempts(store).into_iter().for_each(|attempt| _ = abandon(store, attempt));
+    entries(store, "drafts")?.iter().try_for_each(|it| delete_drafts(&it.1))?;
     fs::remove_dir_all(store)
 }
 
-/// Closes the gates of an attempt that no replay may follow. It then leaves a note for each file that
-/// a task may still have open. Those outlast the store, and have a later job replace the file.
-pub fn abandon(store: &Path, attempt: u32) -> io::Result<()> {
-    close_gates(&store.join(format!("gates-{attempt}")))?;
-    let own = generations(store)?.into_iter().filter(|it| it.attempt == attempt);
-    for place in
-        own.flat_map(|it| inside(it.folder).flat_map(inside)).filter(|it| Copy::has_writer(it))
-    {
-        if let Ok(Some(copy)) = Copy::open(place)
-            && copy.path().is_file()
-        {
-            let note = note_of_writer(store, copy.path());
-            note.parent().map(|it| make_folder(it, it)).transpose()?;
-            unless(io::ErrorKind::AlreadyExists, symlink(copy.path(), note))?;
-        }
+/// Deletes the drafts that one attempt has listed, and then the list.
+pub fn delete_drafts(list: &Path) -> io::Result<()> {
+    for entry in if_there(list.read_dir())?.into_iter().flatten() {
+        let entry = entry?.path();
+        let draft = entry.read_link().ok().filter(|it| it.file_name() == entry.file_name());
+        draft.iter().chain([&entry]).try_for_each(|it| remove(it))?;
     }
+    _ = fs::remove_dir(list);
     Ok(())
 }
 
-/// Where [`abandon`] leaves its note for `path`.
-pub fn note_of_writer(store: &Path, path: &Path) -> PathBuf {
-    let notes = format!(".stencil-writers-{}", rustix::process::geteuid().as_raw());
-    store.with_file_name(notes).join(name_for(path))
+/// Removes a file or a whole folder, if it is there.
+pub fn remove(path: &Path) -> io::Result<()> {
+    if_there(if is_folder(path) { fs::remove_dir_all(path) } else { fs::remove_file(path) })
+        .map(drop)
 }
 
-/// The user's other stores in the same folder, with their jobs.
-pub fn beside(store: &Path) -> impl Iterator<Item = (u64, PathBuf)> {
-    let others = inside(store.with_file_name("")).filter_map(|it| Some((job_of(&it)?, it)));
-    others.filter(move |(_, it)| it != store && is_trusted(it))
+/// Like [`hand_over`], and for all that a folder holds too.
+pub fn hand_over_all(path: &Path) -> io::Result<()> {
+    let inside = is_folder(path).then(|| path.read_dir()).into_iter().flatten().flatten();
+    inside.flatten().try_for_each(|it| hand_over_all(&it.path())).and_then(|()| hand_over(path))
 }
 
-/// The attempts that have gates or copies in `store`.
-pub fn attempts(store: &Path) -> BTreeSet<u32> {
-    let gates = entries(store, "gates").into_iter().flatten().map(|it| it.0[0] as u32);
-    gates.chain(generations(store).into_iter().flatten().map(|it| it.attempt)).collect()
+/// Lets the job's user into a file or a folder, and puts that on disk.
+pub fn hand_over(path: &Path) -> io::Result<()> {
+    umask::hand_over(path, umask::adopted().as_ref());
+    sync(path)
 }
 
-/// The notes that one attempt has made after one checkpoint.
-pub struct Generation {
-    pub checkpoint: u64,
-    pub attempt: u32,
-    began_ms: u64,
-    pub folder: PathBuf,
+/// Only a worker's tasks can be committed, so only they need it.
+pub fn sync(path: &Path) -> io::Result<()> {
+    if is_on_node() { stencil_durable::sync_if_stored(path) } else { Ok(()) }
 }
 
-impl Generation {
-    /// The name of the one that a task adds to.
-    pub fn name(Lineage { checkpoint, attempt, began_ms, .. }: Lineage) -> String {
-        format!("{checkpoint}-{attempt}-{began_ms}")
-    }
-
-    pub fn is_of(&self, lineage: Lineage) -> bool {
-        (self.attempt, self.began_ms) == (lineage.attempt, lineage.began_ms)
-    }
-
-    /// The places of its copies and its other notes, without the drafts of those.
-    pub fn notes(&self) -> io::Result<Vec<PathBuf>> {
-        let mut notes = Vec::new();
-        for entry in list(&self.folder)? {
-            if entry.is_dir() {
-                notes.extend(list(&entry)?);
-            } else if entry.extension().is_none() {
-                notes.push(entry);
-            }
-        }
-        Ok(notes)
-    }
+pub fn is_there(path: &Path) -> bool {
+    path.symlink_metadata().is_ok()
 }
 
-/// Whether a note of a generation in `store` is such a list. A copy may have any name.
-pub fn is_list_of_spans(store: &Path, note: &Path) -> bool {
-    note.ancestors().nth(2) == Some(store)
-        && note.file_name().is_some_and(|it| it.to_string_lossy().starts_with(spans::PREFIX))
+pub fn has_other_names(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|it| it.is_file() && it.nlink() > 1)
 }
 
-pub fn generations(store: &Path) -> io::Result<Vec<Generation>> {
-    let parse = |folder: PathBuf| {
-        let mut numbers = folder.file_name()?.to_str()?.split('-').map(|it| it.parse().ok());
-        let (checkpoint, attempt) = (numbers.next()??, numbers.next()?? as u32);
-        Some(Generation {
-            checkpoint,
-            attempt,
-            began_ms: numbers.next().unwrap_or(Some(0))?,
-            folder,
-        })
-    };
-    Ok(list(store)?.into_iter().filter_map(parse).collect())
+pub fn is_folder(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|it| it.is_dir())
 }
 
-/// What a folder holds. Only one that is absent counts as empty.
-pub fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    if_there(folder.read_dir())?.into_iter().flatten().map(|it| Ok(it?.path())).collect()
-}
-
-/// Notes that a log will hold some lines twice. The note follows the file if that is renamed.
-pub fn note_repeats(store: &Path, gate: &Gate, log: &Path) -> io::Result<()> {
-    let draft = Draft::new(&gate.to(&note_of_repeats(store, log)?), 0o600)?;
-    draft.file().write_all(&start_of(log)?)?;
-    draft.replace()
-}
-
-/// Whether [`note_repeats`] has been called for the file that is at `path` now.
-pub fn has_repeats(store: &Path, path: &Path) -> bool {
-    let noted = note_of_repeats(store, path).and_then(fs::read);
-    noted.is_ok_and(|noted| start_of(path).is_ok_and(|it| it.starts_with(&noted)))
-}
-
-fn note_of_repeats(store: &Path, log: &Path) -> io::Result<PathBuf> {
-    Ok(store.join(format!("repeats-{}", log.metadata()?.ino())))
-}
-
-fn start_of(file: &Path) -> io::Result<Vec<u8>> {
-    let mut start = Vec::new();
-    File::open(file)?.take(START_BYTES).read_to_end(&mut start).map(|_| start)
-}
-
-/// Zero, unless `folder` is on a disk of this machine's own, so that others have other files there.
-pub fn view_of(folder: &Path) -> u64 {
-    // ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs.
-    const LOCAL: [u32; 6] = [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, TMPFS, 0x794c_7630];
-    let is_local = rustix::fs::statfs(folder).is_ok_and(|it| LOCAL.contains(&(it.f_type as u32)));
-    if is_local { xxh3_64(rustix::system::uname().nodename().to_bytes()) } else { 0 }
-}
-
-pub fn is_in_memory(path: &Path) -> bool {
-    rustix::fs::statfs(path).is_ok_and(|it| it.f_type as u32 == TMPFS)
-}
-
-fn inside(folder: PathBuf) -> impl Iterator<Item = PathBuf> {
-    folder.read_dir().into_iter().flatten().flatten().map(|it| it.path())
-}
-
-/// Closes the gates of one attempt. Their folder goes last, so nobody takes them for closed too soon.
-/// It stays while it holds a [lock](super::fence::Fence::hold).
-pub fn close_gates(folder: &Path) -> io::Result<()> {
-    for link in if_there(folder.read_dir())?.into_iter().flatten() {
-        let link = link?;
-        if link.path().extension().is_none() {
-            Gate::at(link.path()).close()?;
-        }
-    }
-    _ = fs::remove_dir(folder);
-    Ok(())
+pub fn is_writable(path: &Path) -> bool {
+    rustix::fs::access(path, rustix::fs::Access::WRITE_OK).is_ok()
 }
 
 /// Begins to delete this node's copies for a job, if it has any.
@@ -236,11 +131,7 @@ fn job_of(store: &Path) -> Option<u64> {
 /// The store for the files in `folder`. It lies as far out as it can, so that the script's own
 /// listings do not show it.
 pub fn find(folder: &Path, job: u64) -> Option<PathBuf> {
-    outermost(folder, &name_of(job))
-}
-
-pub fn name_of(job: u64) -> String {
-    format!("{UNDO_PREFIX}{job:016x}")
+    outermost(folder, &format!("{UNDO_PREFIX}{job:016x}"))
 }
 
 /// The store for the marks that the drivers of all this user's jobs leave before their changes.
@@ -250,16 +141,11 @@ pub fn store_of_marks(folder: &Path) -> Option<PathBuf> {
 
 /// Makes `store`, and a `folder` in it, for this user alone.
 pub fn make_folder(store: &Path, folder: &Path) -> io::Result<()> {
-    if let Some(links) = job_of(store).and(DATA_DIR.get()).map(|it| it.join(LINKS)) {
+    if let Some(links) = DATA_DIR.get().map(|it| it.join(LINKS)) {
         // A full disk must not stop the job.
         _ = fs::create_dir(&links);
         _ = symlink(store, links.join(name_for(store)));
     }
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    if !is_trusted(store) {
-        return Err(io::ErrorKind::PermissionDenied.into());
-    } else if job_of(store).is_some() {
-        mark_store(store);
-    }
-    Ok(())
+    is_trusted(store).then_some(()).ok_or(io::ErrorKind::PermissionDenied.into())
 }

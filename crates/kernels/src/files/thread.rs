@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use stencil_model::files::Lineage;
-use stencil_model::{KernelError, PartitionId, Schema};
+use stencil_model::{KernelError, Schema};
 use stencil_paths::{Access, Answer, Call, Handler, Notice, Observer};
 
-use super::fence::{AttemptCheck, Fence};
-use super::ledger::{JobFiles, Noted};
+use super::context::{AttemptCheck, JobFiles, TaskId};
+use super::ledger::Noted;
 use super::monitor::{Monitor, Occasion};
 use super::stores;
 
@@ -58,12 +58,14 @@ pub fn check_attempts_with(check: AttemptCheck) {
 
 /// Whether the leader says that the attempt of this thread's task is current. Outside a cluster it is.
 pub fn is_current(lineage: Lineage) -> bool {
-    Fence::new(CHECK.with_borrow(Clone::clone)).confirm(lineage).is_ok()
+    CHECK.with_borrow(Clone::clone).is_none_or(|check| check(lineage) == Some(true))
 }
 
 /// Whether an attempt of another job, which has used `store`, is known to be over.
 pub fn is_over(other: Lineage, store: &std::path::Path) -> bool {
-    CHECK.with_borrow(Clone::clone).is_some_and(|it| super::fence::is_over(&it, other, store))
+    // An unknown job is another cluster's, or else one of a log that was given up.
+    let answer = CHECK.with_borrow(Clone::clone).map(|check| check(other));
+    answer.is_some_and(|it| it.map_or_else(|| stores::is_of_own_cluster(store), |it| !it))
 }
 
 /// Frees what muted instances have added to the logs that they keep open.
@@ -79,7 +81,7 @@ fn existing() -> Option<Rc<Observation>> {
 fn start() -> io::Result<Rc<Observation>> {
     let check = CHECK.try_with(|it| it.borrow().clone()).ok().flatten();
     let monitor = Arc::new(Mutex::new(Monitor::new(check)));
-    // A host outlives its killed worker by a moment, and no rollback could undo what it did then.
+    // A host outlives its killed worker by a moment, and would then write to the real files.
     let start = if stores::is_on_node() { Observer::start_required } else { Observer::start };
     let observer = start(Shared(monitor.clone()))?;
     let new = Rc::new(Observation { observer, monitor, pid: std::process::id() });
@@ -95,14 +97,15 @@ fn with_monitor<T: Default>(action: impl FnOnce(&mut Monitor) -> T) -> T {
 pub(super) fn observe<T>(
     job: &Arc<JobFiles>,
     schema: &Schema,
-    lineage: Option<(Lineage, PartitionId)>,
+    task: Option<TaskId>,
     action: impl FnOnce() -> Result<T, KernelError>,
 ) -> Result<(T, Vec<Noted>), KernelError> {
     // A driver may have forked, which the observer's thread does not survive. A worker never does.
-    let own = existing().filter(|it| lineage.is_some() || it.pid == std::process::id());
+    let own = existing()
+        .filter(|it| task.is_some_and(|it| it.0.is_some()) || it.pid == std::process::id());
     let own = own.map_or_else(start, Ok);
     let own = own.map_err(|error| format!("its use of files cannot be observed: {error}"))?;
-    Monitor::run_task(&own.monitor, job, schema, lineage, action)
+    Monitor::run_task(&own.monitor, job, schema, task, action)
 }
 
 /// Where a host reports that this thread starts.

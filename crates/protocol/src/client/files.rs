@@ -72,10 +72,8 @@ pub struct TaskUses {
     pub version: Option<Version>,
     /// What the last change left there, if that was a task's.
     pub left: Option<Version>,
-    /// Whether it is a log that holds some lines twice, since a rollback could not cut it back.
-    pub has_repeats: bool,
-    /// What tasks found there before they first changed it, unless the driver has written it.
-    pub updated_from: Option<Version>,
+    /// Whether one has added to it.
+    pub is_log: bool,
 }
 
 /// The files that a driver which is run again would not make again, and so may not destroy.

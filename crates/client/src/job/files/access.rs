@@ -1,10 +1,6 @@
 //! The ways in which a driver uses a file, and how to tell that one has changed.
 
 use std::os::unix::fs::MetadataExt;
-use std::time::{SystemTime, UNIX_EPOCH};
-
-/// File systems keep times to no better than this, so a file that is younger may change unseen.
-const TIME_STEP_S: i64 = 2;
 
 /// How the driver's process is about to use a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,22 +31,21 @@ impl Stamp {
                 .map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec())),
         )
     }
+}
 
-    /// The length of the file at `path`, if it has changed after so many milliseconds since 1970.
-    pub fn len_if_changed_after(path: &str, time_ms: u64) -> Option<u64> {
-        let status = std::fs::symlink_metadata(path).ok().filter(|it| it.is_file())?;
-        let changed_ms = status.ctime() * 1000 + status.ctime_nsec() / 1_000_000;
-        (changed_ms > time_ms as i64).then_some(status.len())
-    }
+/// What is at a path just before a use.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Found {
+    /// Its length, if anything is there.
+    pub len: Option<u64>,
+    pub changed_ms: u64,
+}
 
-    /// Whether it is of the same file as `earlier`, and longer.
-    pub fn has_grown_from(self, earlier: Self) -> bool {
-        self.0.zip(earlier.0).is_some_and(|(now, then)| now.0 == then.0 && now.1 > then.1)
-    }
-
-    /// Whether a further change could leave it as it is.
-    pub fn is_recent(self) -> bool {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as i64;
-        self.0.is_some_and(|(_, _, seconds, _)| (now - seconds).abs() <= TIME_STEP_S)
+impl Found {
+    pub fn at(path: &str) -> Self {
+        std::fs::symlink_metadata(path).map_or(Self::default(), |it| Self {
+            len: Some(it.len()),
+            changed_ms: (it.ctime() * 1000 + it.ctime_nsec() / 1_000_000) as u64,
+        })
     }
 }

@@ -6,43 +6,34 @@
 //! fail the job if that turns out to have been a race, so no wait is needed for safety.
 
 mod access;
-mod descent;
-mod exported;
-mod exported_results;
-#[cfg(any(test, fuzzing))]
-#[path = "tests/fuzzing.rs"]
-pub mod fuzzing;
-mod held;
-mod inherited;
 mod known;
 mod marks;
 mod names;
 mod notes;
 mod reruns;
+mod rule;
 mod spared;
 mod trail;
-mod updates;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use stencil_model::files::{FileUse, Version};
+use stencil_model::files::{Breach, FileUse, Version};
 use stencil_model::{FileNote, Iteration, KernelId, Schema, StatementId, folder_of};
-use stencil_protocol::Attempt;
-use stencil_protocol::client::{InputFiles, KernelFiles, Refusal, TaskUses};
+use stencil_paths::notes::{LOG, OF_SCRIPT, READ};
+use stencil_protocol::client::{Refusal, TaskUses};
 
 pub use self::access::FileAccess;
-use self::descent::Descent;
+use self::access::Stamp;
 use self::known::Known;
 use self::marks::Stores;
 pub use self::spared::Spared;
 pub use self::trail::{EarlyUses, TrailUse};
-use self::updates::Updates;
 pub use self::watch::FileWatch;
 use self::watch::changes_names;
-use crate::session::{Cause, Session};
+use crate::session::Cause;
 use crate::{Error, Job, Launch, Result, Value};
 
 /// While no task has used a file, the driver waits before it uses only this many new paths.
@@ -59,13 +50,11 @@ pub struct FileTools {
     pub keep: fn(&[FileUse], &Schema) -> Vec<Vec<u8>>,
     /// The user's own folder, on the same file system, for marks of the files in this folder.
     pub marks: fn(&Path) -> Option<PathBuf>,
-    /// Closes the files that the script can no longer reach.
-    pub collect_garbage: fn(),
 }
 
 impl Default for FileTools {
     fn default() -> Self {
-        Self { version: |_| None, keep: |_, _| Vec::new(), marks: |_| None, collect_garbage: || () }
+        Self { version: |_| None, keep: |_, _| Vec::new(), marks: |_| None }
     }
 }
 
@@ -74,8 +63,9 @@ pub(super) struct Files {
     watch: Arc<FileWatch>,
     tools: FileTools,
     known: Known,
-    /// What the driver knew before it made the uses that are in `watch`.
-    before_uses: Knowledge,
+    /// The place up to which the driver knew of tasks' uses before it made those that are in `watch`.
+    known_before_uses: u64,
+    stores: Option<Stores>,
     /// What to state before the next block.
     notes: Vec<FileNote>,
     /// What was known when the last barrier was noted.
@@ -85,39 +75,21 @@ pub(super) struct Files {
     /// The kernels that this driver has launched only while it caught up. They may never have run
     /// in this job, if that was resumed from an export.
     unproven: BTreeSet<String>,
-    /// What the kernels of the open block are known to do.
-    in_block: KernelFiles,
-    /// No later statement is known to read files, to write any, or to change one in any way.
-    readers: StatementId,
-    writers: StatementId,
-    changers: StatementId,
-    /// The files that the job has last been told are open in the script.
-    held: Option<Vec<String>>,
     /// Whether a kernel that can use files has been launched: at all, and since the last wait.
     has_launched: bool,
     may_be_running: bool,
     has_skipped: bool,
-    /// The place up to which tasks' uses were known when this driver loaded the job's export.
-    loaded_at: u64,
-    updates: Updates,
     /// The paths that the driver has waited for, each with whether it was to change it.
     waited: BTreeSet<(String, bool)>,
     /// How often each use has been stated since the last wait or restart point.
     repeats: BTreeMap<(String, FileAccess), u32>,
     /// The paths that the script has read before its resumable loop.
     read_in_set_up: BTreeSet<String>,
-    /// The files of earlier drivers and their tasks that this driver has replaced or removed.
-    rewritten: BTreeSet<String>,
-    /// The files that the script has written last.
-    last_written: VecDeque<String>,
-    /// What tasks have written since the driver last looked at its own open files.
-    newly_written: BTreeSet<String>,
-    /// The attempt in which it last looked at those of its programs.
-    programs_checked_in: Option<Attempt>,
-    /// Whether the script has been free to change its inputs since the last launch.
+    /// The files that the script has written last, each as it was when its version was stated, unless
+    /// that has been taken back.
+    last_written: VecDeque<(String, Option<Stamp>)>,
+    /// Whether it may have changed those unobserved since the last launch.
     is_released: bool,
-    /// Whether it has changed an input by other means than those that the driver is told of first.
-    changes_unannounced: bool,
 }
 
 impl Files {
@@ -130,20 +102,21 @@ impl Files {
         self.has_launched || self.has_skipped && self.known.has_uses()
     }
 
-    fn on_task_uses(&mut self, path: &str, uses: TaskUses) {
-        self.updates.on_uses(path, uses, &self.watch);
-        if uses.is_read && uses.changed.is_none() {
-            self.watch.exported.on_read_by_task(path);
-            self.watch.trail.on_input(path, self.watch.exported.names(path));
-        }
-    }
-
     pub(super) fn on_iteration(&self, iteration: Iteration) {
         self.watch.trail.on_iteration(iteration);
+        self.watch
+            .end_step()
+            .inspect(|it| _ = self.watch.rule.lock().on_breach(Breach::Updates, it));
     }
 
-    pub(super) fn on_loaded(&mut self) {
-        self.loaded_at = self.known.until;
+    /// Lets tasks know what the script has read or added to, so that none replaces it.
+    fn tell_tasks_of_reads(&self) {
+        let untold = std::mem::take(&mut self.watch.rule.lock().untold);
+        let place = [self.known.until.saturating_sub(1), u64::MAX, OF_SCRIPT];
+        for (kind, path) in untold.iter().filter(|it| it.0 == READ || Path::new(&it.1).is_file()) {
+            let note = self.stores.as_ref().and_then(|it| it.prepare(kind, path));
+            note.inspect(|it| _ = it.set(&place));
+        }
     }
 
     pub(super) fn on_skipped(&mut self) {
@@ -155,18 +128,12 @@ impl Files {
     }
 }
 
-#[derive(Clone, Copy, Default)]
-struct Knowledge {
-    until: u64,
-    attempt: Option<Attempt>,
-}
-
 impl Job {
     /// Begins to follow the driver's files, and returns the watch to tell of them. Call it as soon as
     /// the job is open, with the paths that the process has changed, each with whether it has
-    /// destroyed a file there. It may then write earlier contents to its inputs as it catches up.
+    /// destroyed a file there.
     /// A process that may have changed others unobserved gives the time at which it began.
-    /// `trail` is a folder that only the drivers of this job use, and all of them.
+    /// `trail` is a path that only the drivers of this job use, and all of them.
     pub fn watch_files(
         &mut self,
         tools: FileTools,
@@ -189,20 +156,15 @@ impl Job {
                  script again"
             ));
         }
-        if let Some(origin) = &past.origin {
-            watch.exported.follow(origin.contents.description.paths_read_by_tasks(), tools.version);
-            watch.exported_versions.follow(&origin.contents.description, tools.version);
-        }
         let mut lost =
             changed.iter().find(|it| it.1 && watch.protects(&it.0)).map(|it| it.0.clone());
         if self.is_catching_up() {
             self.backend()?.wait_until(|session| session.has_heard())?;
-            changed.iter().filter(|it| !it.1).for_each(|it| self.state_addition_to_exported(&it.0));
             if let (None, Some(time_ms)) = (&lost, unobserved_since_ms) {
                 lost = self.destroyed_since(time_ms)?;
             }
         } else {
-            changed.iter().for_each(|(path, _)| watch.note(path, FileAccess::Replace));
+            changed.iter().for_each(|(path, _)| watch.add(path, FileAccess::Replace));
         }
         if let Some(path) = lost {
             return self.refuse(format!(
@@ -212,31 +174,31 @@ impl Job {
                  the mended script again"
             ));
         }
-        if past.input_files == InputFiles::Changing {
-            self.session().iter_mut().for_each(|it| it.require_saved(past.logged));
-            self.backend()?.wait_until(Session::await_save)?;
-        }
-        self.learn_of_files();
+        watch.rule.lock().is_catching_up = self.is_catching_up();
         if let Some((folder, job)) = trail.zip(self.incarnation()) {
-            let links = folder.with_extension("stores");
             let exported =
-                past.origin.iter().flat_map(|it| it.contents.description.jobs()).collect();
+                past.origin.as_ref().and_then(|it| it.contents.description.jobs().next());
+            let links = folder.with_extension("stores");
             let stores = Stores { job: job.0, exported, find: tools.marks, links };
-            let is_rerun = past.logged > StatementId::default();
-            let origin = past.origin.as_ref().map(|it| &it.contents.description);
-            self.files.updates = Updates::new(Descent::new(stores.clone(), origin));
-            self.check_ancestors()?;
-            changed.iter().for_each(|it| _ = self.files.updates.on_change_by_driver(&it.0));
-            watch.trail.open(folder, stores, is_rerun, unobserved_since_ms);
-            watch.trail.add_early_uses(early);
-            for path in Vec::from_iter(self.files.known.paths().cloned()) {
-                self.files.on_task_uses(&path, self.files.known.path(&path));
+            // A mended script may no longer read those files.
+            [READ, LOG].into_iter().for_each(|kind| stores.clear(kind));
+            watch.trail.open(stores.clone(), past.logged > StatementId::default());
+            self.files.stores = Some(stores);
+        }
+        watch.rule.lock().unheard_since_ms = early.unheard_since_ms;
+        for &(ref path, how, found) in &early.uses {
+            if let TrailUse::Of(access) = how {
+                watch.rule.lock().denial(path, access, found);
             }
+            let is_unheard =
+                unobserved_since_ms.is_some() && watch.rule.lock().is_unheard(path, found);
+            if is_unheard && how == TrailUse::Of(FileAccess::Read) {
+                watch.trail.on_unheard_contents(path, (tools.version)(path));
+            }
+            watch.follow(path, how, found);
         }
-        for path in early.inherited(unobserved_since_ms) {
-            self.check_not_outdated(path, FileAccess::Read)?;
-            self.check_not_changed_later(path)?;
-        }
+        self.check_rule()?;
+        self.learn_of_files();
         self.check_trail().map(|()| watch)
     }
 
@@ -270,9 +232,6 @@ impl Job {
     /// Like [`Job::launch`], for a kernel that can use files. Call [`Job::wait_for_writers`] next.
     /// `is_first` says that this driver has not launched the kernel's code before.
     pub fn launch_with_files(&mut self, launch: &Launch, is_first: bool) -> Result<Vec<Value>> {
-        if self.files.is_released {
-            self.files.watch.note_unobserved_changes();
-        }
         self.state_uses()?;
         self.learn_of_files();
         let kernel = launch.kernel.id_in(self.owner)?;
@@ -282,25 +241,22 @@ impl Job {
         if is_first && is_repeated {
             files.unproven.insert(name.clone());
         }
-        let does = files.known.kernel(name);
-        let is_awaited = !is_repeated && files.unproven.remove(name) || is_first || does.changes;
+        let changes = files.known.kernel(name).changes;
+        let is_awaited = !is_repeated && files.unproven.remove(name) || is_first || changes;
         if is_awaited {
             self.end_lasting_uses()?;
-            self.note_held_files();
         }
         if is_awaited && self.files.known.has_uses() {
             self.cut_if_free(Cause::Unasked)?;
             self.note(FileNote::Barrier);
         }
-        if std::mem::take(&mut self.files.is_released) {
-            self.follow_record(Cause::NextOp)?;
-            self.state_changed_inputs()?;
+        if std::mem::take(&mut self.files.is_released) || is_awaited {
+            self.take_back_versions();
         }
-        self.session().iter_mut().for_each(|it| it.announce_reader());
+        self.files.tell_tasks_of_reads();
         let values = self.launch(launch)?;
         let files = &mut self.files;
         (files.has_launched, files.may_be_running) = (true, true);
-        files.in_block.add(does);
         files.awaited.extend(is_awaited.then_some(kernel));
         Ok(values)
     }
@@ -315,9 +271,7 @@ impl Job {
         let outcome = if self.block.is_in_loop() {
             Ok(())
         } else if !self.files.awaited.is_empty() {
-            // Compiled code may change those files next, and a rollback would undo that.
             self.wait_for_tasks(Cause::Unasked)
-                .and_then(|()| self.save(false, self.files.watch.has_compiled_code()))
         } else if self.id().is_none() {
             self.cut_if_free(Cause::Unasked)
         } else {
@@ -334,14 +288,11 @@ impl Job {
             return Ok(());
         }
         let (changes, renames) = (access >= FileAccess::Add, changes_names(path, access));
-        let uses = |files: &Files| {
-            let is_listed = renames && files.known.path(folder_of(path)).is_read;
-            let TaskUses { is_read, is_written, changed, .. } = files.known.path(path);
-            (is_read || is_listed, is_written, changed.is_some())
-        };
         self.learn_of_files();
         let (files, key) = (&self.files, (path.to_owned(), changes));
-        let (is_read, _, is_changed) = uses(files);
+        let TaskUses { is_read, changed, .. } = files.known.path(path);
+        let is_read = is_read || renames && files.known.path(folder_of(path)).is_read;
+        let is_changed = changed.is_some();
         let is_new = !files.waited.contains(&key)
             && (files.known.has_uses() || files.waited.len() < FRUITLESS_WAITS_MAX);
         if files.may_be_running && (is_new || is_changed || is_read && access >= FileAccess::Update)
@@ -355,23 +306,11 @@ impl Job {
             self.follow_record(Cause::File)?;
         }
         self.review_exported_results();
-        self.check_as_left(path, access)?;
         if self.on_cluster.is_some() {
             self.state_uses()?;
             self.check_not_outdated(path, access)?;
         }
-        if access == FileAccess::Read {
-            self.check_not_changed_later(path)?;
-        }
-        self.check_trail()?;
-        // A rollback would have tasks read the path again, or put it back and write it again.
-        let (is_read, is_written, is_changed) = uses(&self.files);
-        self.save(is_read && changes, is_written)?;
-        // It would also cut a log back, or take the tasks' files out of a folder.
-        if is_changed && access != FileAccess::Add {
-            self.save_changes()?;
-        }
-        self.check_no_repeats(path, access)
+        self.check_trail()
     }
 
     /// Call it before the script starts a program, which may use any file.
@@ -389,26 +328,16 @@ impl Job {
             if self.files.may_be_running || !self.files.has_launched || self.is_catching_up() {
                 self.wait_for_tasks(Cause::File)?;
             }
-            self.save(self.files.changes_unannounced, false)?;
-            self.save_changes()?;
         } else if !is_observed && self.files.may_be_running {
             self.cut_if_free(Cause::File)?;
             self.note(FileNote::Unobserved { known: self.files.known.until, is_lasting: false });
         }
-        self.release_inputs();
         self.review_exported_results();
-        if !is_observed && !self.is_repeating() {
-            self.files.watch.exported.before_unobserved_program();
+        if !is_observed {
+            self.files.is_released = true;
+            self.files.watch.expect_unheard_drafts();
         }
         Ok(())
-    }
-
-    /// Call it before the script first loads compiled code that can open files. That may change what
-    /// tasks have written so far, and a rollback would undo the change.
-    pub fn before_compiled_code(&mut self) -> Result<()> {
-        self.learn_of_files();
-        let is_due = self.backend().is_ok() && self.files.known.has_writers();
-        self.save(false, is_due)
     }
 
     /// Notes that this driver is about to write an output in the folder at this absolute path.
@@ -435,29 +364,17 @@ impl Job {
         self.files.known.path(path).is_read
     }
 
-    /// Whether a task is known to have depended on a file.
-    pub fn has_readers(&mut self) -> bool {
-        self.learn_of_files();
-        self.files.readers > StatementId::default() || self.files.in_block.reads
-    }
-
     /// Whether a task is known to have changed what is at this absolute path.
     pub fn is_changed_by_tasks(&mut self, path: &str) -> bool {
         self.learn_of_files();
         self.files.known.path(path).changed.is_some()
     }
 
-    /// Like [`Job::wait`], after which the script may change input files by any means. So it also
-    /// waits for a checkpoint, if a kernel that has read a file has run since the last.
+    /// Like [`Job::wait`], after which the script may use the files that tasks have written.
     pub fn wait_for_files(&mut self) -> Result<()> {
         self.outside_loops("wait")?;
-        self.wait_for_tasks(Cause::Asked)?;
-        self.save(true, false)?;
-        if self.files.watch.has_compiled_code() || self.holds_a_log() {
-            self.save_changes()?;
-        }
-        self.release_inputs();
-        Ok(())
+        self.files.is_released = true;
+        self.wait_for_tasks(Cause::Asked)
     }
 
     pub(super) fn wait_for_tasks(&mut self, cause: Cause) -> Result<()> {
@@ -477,7 +394,6 @@ impl Job {
     pub(super) fn on_tasks_done(&mut self) -> Result<()> {
         self.end_lasting_uses()?;
         self.learn_of_files();
-        self.check_held_files()?;
         self.review_exported_results();
         let files = &mut self.files;
         files.may_be_running = false;
@@ -489,7 +405,6 @@ impl Job {
         {
             for piece in (self.files.tools.keep)(uses, self.structure.schema()) {
                 self.ship(piece)?;
-                self.note_issued(KernelFiles { reads: true, ..KernelFiles::default() });
             }
         }
         Ok(())
@@ -497,41 +412,13 @@ impl Job {
 
     pub(super) fn learn_of_files(&mut self) {
         for news in self.backend.as_mut().map(|it| it.take_file_news()).unwrap_or_default() {
-            let end = self.backend.as_ref().map_or(0, |it| it.past().end.record);
-            for (path, uses) in &news.paths {
-                if uses.is_written && uses.changed >= Some(end.max(self.files.known.until)) {
-                    self.files.newly_written.insert(path.clone());
-                }
-                self.files.on_task_uses(path, *uses);
-                let left = uses.left.filter(|_| uses.changed < Some(end));
-                self.files.watch.inherited.set(path, left, self.files.tools.version);
-            }
-            let new = self.files.known.add(news, !self.files.has_launched);
-            self.files.in_block.add(if self.block.is_empty() { Default::default() } else { new });
-            self.note_issued(new);
-            if new.changes {
-                self.files.watch.trail.on_writer();
-            }
+            news.paths
+                .iter()
+                .for_each(|(path, uses)| self.files.watch.rule.lock().on_task_uses(path, *uses));
+            self.files.known.add(news);
         }
         if self.files.watch.is_empty() {
-            let attempt = self.session().and_then(|it| it.steady_attempt());
-            self.files.before_uses = Knowledge { until: self.files.known.until, attempt };
-        }
-    }
-
-    pub(super) fn on_block_issued(&mut self) {
-        let does = std::mem::take(&mut self.files.in_block);
-        self.note_issued(does);
-    }
-
-    /// Notes that the statements so far may do this with files.
-    fn note_issued(&mut self, does: KernelFiles) {
-        if does.reads || does.changes {
-            let issued = self.session().map(|it| it.issued()).unwrap_or_default();
-            let files = &mut self.files;
-            files.readers = if does.reads { issued } else { files.readers };
-            files.writers = if does.writes { issued } else { files.writers };
-            files.changers = if does.changes { issued } else { files.changers };
+            self.files.known_before_uses = self.files.known.until;
         }
     }
 
@@ -550,28 +437,6 @@ impl Job {
         if self.origin().is_some() && !self.is_behind_export() {
             self.files.watch.release_exported_results();
         }
-    }
-
-    /// Waits until no launch that has read files, or that has written any, can be run again.
-    fn save(&mut self, readers: bool, writers: bool) -> Result<()> {
-        let ends = [(readers, self.files.readers), (writers, self.files.writers)];
-        let Some((_, end)) = ends.into_iter().filter(|it| it.0).max() else { return Ok(()) };
-        self.save_until(end)
-    }
-
-    /// Waits until no rollback can undo what tasks are known to have done to files, logs included.
-    pub fn save_changes(&mut self) -> Result<()> {
-        self.learn_of_files();
-        if self.backend().is_ok() { self.save_until(self.files.changers) } else { Ok(()) }
-    }
-
-    fn save_until(&mut self, end: StatementId) -> Result<()> {
-        // What an earlier driver issued is saved already, or waits for this one to catch up.
-        if self.is_catching_up() && self.backend()?.past().input_files != InputFiles::Unchanged {
-            return Ok(());
-        }
-        self.session().iter_mut().for_each(|it| it.require_saved(end));
-        self.backend()?.wait_until(Session::await_save)
     }
 
     /// Leaves the job as it is, for a driver that has been mended.

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::marks::{Stores, place_of_mark};
+use super::marks::Stores;
 
 /// A longer list takes the place of the one before it.
 const LIST_BYTES_MAX: u64 = 2 << 20;
@@ -25,7 +25,7 @@ fn entry(path: &str, is_made: bool, moment: u64) -> DeedBytes {
 }
 
 fn list_for(path: &str, job: u64, stores: &Stores) -> Option<PathBuf> {
-    Some(place_of_mark(stores.find, job, path)?.with_file_name("names"))
+    Some(stores.of(job, path)?.join("names"))
 }
 
 impl Names {
@@ -51,7 +51,7 @@ impl Names {
                 [list, &list.with_extension("old")].map(|it| fs::read(it).unwrap_or_default());
             parts.iter().flat_map(|it| it.as_chunks().0).copied().collect()
         };
-        let jobs = [stores.job].into_iter().chain(stores.exported.first().copied());
+        let jobs = [stores.job].into_iter().chain(stores.exported);
         jobs.filter_map(|job| list_for(path, job, stores)).any(|list| {
             self.0.entry(list).or_insert_with_key(load).remove(&entry(path, is_made, moment))
         })

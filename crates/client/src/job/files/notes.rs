@@ -1,31 +1,18 @@
 //! Turns the driver's uses of files into the notes that the controllers judge.
 
+use stencil_model::files::Breach;
 use stencil_model::{DriverUse, FileNote, Statement};
 use stencil_protocol::client::TaskUses;
 
+use super::REMEMBERED_MAX;
 use super::access::{FileAccess, Stamp};
-use super::trail::Conflict;
-use super::{Files, REMEMBERED_MAX};
 use crate::session::Cause;
 use crate::{Job, Result};
 
 /// A use that is made so often with no wait between is stated as lasting, and then costs nothing.
 const REPEATS_MAX: u32 = 8;
-const LAST_WRITTEN_MAX: usize = 32;
-
-impl Files {
-    fn on_use(&mut self, path: &str, access: FileAccess, is_repeated: bool) {
-        let uses = self.known.path(path);
-        if access >= FileAccess::Replace && is_repeated && uses.changed.is_some() {
-            self.rewritten.insert(path.into());
-        }
-        if access == FileAccess::Replace {
-            self.last_written.retain(|it| it != path);
-            self.last_written.push_front(path.into());
-            self.last_written.truncate(LAST_WRITTEN_MAX);
-        }
-    }
-}
+/// So many of the files that the script has written last are stated again if they change unseen.
+const LAST_WRITTEN_MAX: usize = 1024;
 
 impl Job {
     /// Like [`Self::state_uses`], and says that none of them is repeated unless it is stated again.
@@ -37,10 +24,7 @@ impl Job {
 
     /// Takes the uses that the watch has been told of. They come after all that has been launched.
     pub(in crate::job) fn state_uses(&mut self) -> Result<()> {
-        self.check_updates()?;
-        if self.files.watch.trail.is_due() {
-            self.check_trail()?;
-        }
+        self.check_rule()?;
         if self.files.watch.is_empty() || self.block.is_in_loop() {
             return Ok(());
         }
@@ -51,56 +35,32 @@ impl Job {
                 false,
             )?;
             self.note(FileNote::Unobserved {
-                known: self.files.before_uses.until,
+                known: self.files.known_before_uses,
                 is_lasting: true,
             });
         }
-        let (mut has_changed_input, mut read_result) = (false, None);
         // What follows the last entry of an export's record is new, though its fields are not loaded.
         let is_repeating = self.session().is_some_and(|it| it.has_entries_ahead());
         let place = self.session().and_then(|it| it.replayed_place()).filter(|_| is_repeating);
+        self.files.watch.rule.lock().settle();
         for ((path, access), before) in self.files.watch.take() {
             let uses = self.files.known.path(&path);
-            self.files.on_use(&path, access, place.is_some());
-            let is_change = access > FileAccess::Update
-                || access == FileAccess::Update && Stamp::of(&path) != before;
-            if is_change {
-                self.files.watch.trail.after_change(&path);
-                self.files.updates.on_change_by_driver(&path);
+            let is_updated = access == FileAccess::Update && Stamp::of(&path) != before;
+            let is_change = access > FileAccess::Update || is_updated;
+            // Under plain `python`, nothing shows beforehand that NetCDF or SQLite will write.
+            if is_updated && self.files.watch.rule.lock().has_read(&path) {
+                self.files.watch.rule.lock().on_breach(Breach::Updates, &path);
             }
-            self.check_found(&path, access)?;
-            let is_stated = is_change && place.is_none() && self.id().is_some();
-            let exported = &self.files.watch.exported;
-            let is_input = uses.is_read || exported.names(&path);
-            if matches!(access, FileAccess::Update | FileAccess::Add)
-                && let Some(base) = exported.take_base(&path, is_stated)
-                && (is_stated && is_input)
-            {
-                self.files.notes.push(FileNote::InPlace { path: path.clone(), base });
-            }
-            if is_stated {
-                // To hash a log each time would cost ever more.
-                let Files { known, tools, .. } = &mut self.files;
-                let version = if access != FileAccess::Add || is_input {
-                    known.on_stated(&path, tools.version);
-                    (tools.version)(&path)
-                } else {
-                    known.on_unstated(&path);
-                    None
-                };
-                let how =
-                    if access == FileAccess::Add { DriverUse::Added } else { DriverUse::Written };
-                has_changed_input |= uses.is_read || uses.is_written;
-                let is_shared = uses.is_read || uses.changed.is_some();
-                if !is_shared {
+            self.check_not_outdated(&path, access)?;
+            if is_change && place.is_none() && self.id().is_some() {
+                if !uses.is_read && uses.changed.is_none() {
                     self.count_repeat(&path, access);
                 }
-                self.state_use(path, how(version));
-            } else if access == FileAccess::Add {
-                self.state_addition_to_exported(&path);
+                match access {
+                    FileAccess::Add => self.state_use(path, DriverUse::Added(None)),
+                    _ => self.state_written(path),
+                }
             } else if !is_change {
-                let is_log = uses.changed.is_some() && access == FileAccess::Read;
-                read_result = read_result.or((uses.is_written || is_log).then(|| path.clone()));
                 // The job never forgets such a path, so a rerun is not refused for its neighbours.
                 let is_of_set_up = !self.has_resumable_loop
                     && place.is_none()
@@ -117,100 +77,59 @@ impl Job {
                 }
             }
         }
-        self.check_trail()?;
-        read_result.map_or(Ok(()), |path| self.check_no_replay(&path))?;
-        self.save_after_change(has_changed_input)
+        self.check_rule().and_then(|()| self.check_trail())
     }
 
-    /// Refuses a driver that has found another version of `path` than plain execution would.
-    fn check_found(&mut self, path: &str, access: FileAccess) -> Result<()> {
-        self.check_not_outdated(path, access)?;
-        self.check_as_left(path, access)?;
-        self.check_as_exported(path, access)?;
-        self.check_no_repeats(path, access)
+    /// Refuses a script that has tried to break the rule for files. A job that has begun without it
+    /// is kept for the mended script.
+    pub(super) fn check_rule(&mut self) -> Result<()> {
+        let Some(why) = self.files.watch.rule.lock().broken.take() else { return Ok(()) };
+        if !self.may_be_repeating() {
+            self.fail(why.clone());
+        }
+        self.refuse(why)
     }
 
-    /// States the files that were still being written when they were stated. The rerun of a finished
-    /// job may replace only the versions that the job knows.
-    pub(in crate::job) fn state_final_versions(&mut self) {
-        for path in std::mem::take(&mut self.files.last_written) {
-            let uses = self.files.known.path(&path);
-            let is_shared = uses.is_read || uses.changed.is_some();
-            if !(is_shared
-                || self.is_catching_up()
-                || self.id().is_none()
-                || self.files.known.is_as_stated(&path))
-            {
-                let version = (self.files.tools.version)(&path);
-                self.state_use(path, DriverUse::Written(version));
+    /// States the version that tasks must find at `path`.
+    fn state_written(&mut self, path: String) {
+        let (last, version) = (&mut self.files.last_written, (self.files.tools.version)(&path));
+        last.retain(|it| it.0 != path);
+        last.push_front((path.clone(), Some(Stamp::of(&path))));
+        last.truncate(LAST_WRITTEN_MAX);
+        self.state_use(path, DriverUse::Written(version));
+    }
+
+    /// The files that the script has written last, that no task has used, and whose versions the job
+    /// does not know. They were still being written, or an unobserved program has finished them.
+    fn unknown_versions(&self) -> Vec<usize> {
+        let is_unknown = |(path, stamp): &(String, _)| {
+            let TaskUses { is_read, changed, .. } = self.files.known.path(path);
+            !is_read && changed.is_none() && *stamp != Some(Stamp::of(path))
+        };
+        let all = self.files.last_written.iter().enumerate().filter(|_| !self.is_catching_up());
+        all.filter(|it| is_unknown(it.1)).map(|it| it.0).collect()
+    }
+
+    /// Lets tasks find any version of those.
+    pub(super) fn take_back_versions(&mut self) {
+        for index in self.unknown_versions() {
+            if self.files.last_written[index].1.take().is_some() {
+                self.state_use(self.files.last_written[index].0.clone(), DriverUse::Added(None));
             }
         }
     }
 
-    /// Notes the files that the process has made before [`Job::watch_files`].
-    pub fn note_made(&mut self, made: Vec<String>) {
-        self.files.rewritten.extend(made);
+    /// The rerun of a finished job may replace only the versions that the job knows.
+    pub(in crate::job) fn state_final_versions(&mut self) {
+        // Each moves to the front, which leaves the later ones where they are.
+        for index in self.unknown_versions() {
+            self.state_written(self.files.last_written[index].0.clone());
+        }
     }
 
-    /// Call it before the job finishes, which is the last chance to refuse a repeated update.
-    pub(in crate::job) fn check_repeated_updates(&mut self) -> Result<()> {
-        self.files.watch.trail.compare_repeated(true);
-        self.check_trail()
-    }
-
-    /// Refuses a driver that has found a file as an earlier one left it, and not as that found it.
+    /// Refuses a driver that has found a name as an earlier one left it, and not as that found it.
     pub(super) fn check_trail(&mut self) -> Result<()> {
-        self.check_updates()?;
-        // A task of this driver's may have written it again, as after a retry.
-        let end = self.backend()?.past().end.record;
-        let is_inherited =
-            |(path, _): &(String, _)| self.files.known.path(path).changed < Some(end);
-        let Some((path, why)) = self.files.watch.trail.take_conflict().filter(is_inherited) else {
-            return Ok(());
-        };
-        let what = match why {
-            Conflict::ExportedInput => {
-                let why = format!(
-                    "tasks have read `{path}`, which the exported script went on to replace. Put it \
-                     back as it was and resume again, or give each version of a file a name of its own"
-                );
-                return self.fail_over_files(why);
-            }
-            Conflict::Read if path.ends_with('/') => format!(
-                "lists `{path}`, in which its earlier run later made or removed files. Give each \
-                 version of a file a name of its own, and open it by that name; or write to \
-                 another folder"
-            ),
-            Conflict::Read => format!(
-                "uses `{path}`, which its earlier run read or may have updated, and which has \
-                 changed since. Give each version of a file a name of its own, or have the script \
-                 make it anew, as by copying an original"
-            ),
-            Conflict::Doubled => format!(
-                "reads `{path}`, to which it has added the same steps twice. Read that log outside \
-                 the script, or have the script make it anew, or give each step's file a name of \
-                 its own"
-            ),
-            Conflict::Misled => format!(
-                "has asked whether `{path}` exists, which its earlier run changed after it had \
-                 asked. Keep that fact in a variable, or give each version of a file a name of its \
-                 own"
-            ),
-            Conflict::Exported => format!(
-                "reads `{path}`, which the exported script had read, and has replaced since. Put it \
-                 back as it was, or give each version of a file a name of its own"
-            ),
-            Conflict::Unseen => format!(
-                "uses `{path}`, which a program or compiled code changes as the script starts, and \
-                 may have changed twice. Have the script make it anew, as by copying an original, \
-                 and start the script with `stencil run`"
-            ),
-            Conflict::Updated => format!(
-                "has repeated an update of `{path}`, which changed the file again, so it may now \
-                 hold a record twice. Write records by their step's index, or give each version of \
-                 a file a name of its own, or use `job.output`"
-            ),
-        };
+        let Some(what) = self.files.watch.trail.take_conflict() else { return Ok(()) };
         self.refuse(format!(
             "the script is being run again, and {what}. The mended script can continue the job"
         ))
@@ -238,8 +157,7 @@ impl Job {
         let is_compared = access > FileAccess::Look || self.files.has_begun();
         if let Some(changed) = changed.filter(|_| is_compared && access <= FileAccess::Update)
             && let Some(place) = self.session().and_then(|it| it.replayed_place())
-            && (changed >= place
-                || changed_by_driver > place && !self.files.rewritten.contains(path))
+            && (changed >= place || changed_by_driver > place && access > FileAccess::Look)
         {
             return self.refuse(format!(
                 "this driver is catching up with an earlier one, and looks at `{path}`, which \
@@ -249,36 +167,6 @@ impl Job {
             ));
         }
         Ok(())
-    }
-
-    /// Refuses to read a log that a rollback could not cut back.
-    pub(super) fn check_no_repeats(&mut self, path: &str, access: FileAccess) -> Result<()> {
-        if access != FileAccess::Read || !self.files.known.path(path).has_repeats {
-            return Ok(());
-        }
-        self.refuse(format!(
-            "the script reads `{path}`, which holds some lines twice: a rollback or a resume could \
-             not tell its tasks' lines from others. Read it only once the job has ended, or give each partition \
-             a file to which nothing else adds. The job is kept; run the mended script again"
-        ))
-    }
-
-    /// Refuses to go on if tasks may have been writing `path` again while the script read it.
-    fn check_no_replay(&mut self, path: &str) -> Result<()> {
-        let Files { known, writers, changers, .. } = &self.files;
-        let end = if known.path(path).is_written { *writers } else { *changers };
-        if self.session().is_none_or(|it| it.is_saved(end)) {
-            return Ok(());
-        }
-        self.confirm_driver()?;
-        let attempt = self.session().and_then(|it| it.steady_attempt());
-        if attempt.is_some() && attempt == self.files.before_uses.attempt {
-            return Ok(());
-        }
-        self.refuse(format!(
-            "the job was rolled back while the script read `{path}`, so tasks may have been writing \
-             that again. The job is kept; run the script again under the same name"
-        ))
     }
 
     /// Counts a use that conflicts with none of the tasks', and makes it lasting if it is frequent.
@@ -295,7 +183,7 @@ impl Job {
 
     pub(super) fn state_use(&mut self, path: String, how: DriverUse) {
         let is_lasting = self.files.watch.is_lasting(&path, how);
-        self.note(FileNote::Used { path, how, known: self.files.before_uses.until, is_lasting });
+        self.note(FileNote::Used { path, how, known: self.files.known_before_uses, is_lasting });
     }
 
     pub(super) fn note(&mut self, note: FileNote) {
@@ -303,29 +191,6 @@ impl Job {
         if !(self.on_cluster.is_some() && self.files.notes.contains(&note)) {
             self.files.notes.push(note);
         }
-    }
-
-    pub(super) fn release_inputs(&mut self) {
-        self.files.known.look_at_inputs(self.files.tools.version);
-        self.files.is_released = true;
-    }
-
-    pub(super) fn state_changed_inputs(&mut self) -> Result<()> {
-        if self.id().is_none() || self.is_catching_up() {
-            return Ok(());
-        }
-        let (changed, is_certain) = self.files.known.changed_inputs(self.files.tools.version);
-        changed.into_iter().for_each(|(path, how)| self.state_use(path, how));
-        self.save_after_change(is_certain)
-    }
-
-    /// Saves at once if the script has changed a file that a rollback would have tasks use again.
-    /// Until then, such a rollback fails the job.
-    fn save_after_change(&mut self, has_changed: bool) -> Result<()> {
-        let is_late =
-            has_changed && self.session().is_some_and(|it| !it.is_saved(self.files.readers));
-        self.files.changes_unannounced |= is_late;
-        self.save(has_changed, has_changed)
     }
 
     /// Issues the notes that must precede the next block or other statement.

@@ -1,22 +1,21 @@
-//! Keeps a rerun from depending on a change that its earlier run made later.
+//! Keeps a rerun from depending on a name that its earlier run made or removed later.
 //!
-//! The job's record hears of a change only at the driver's next call, and the driver may die first.
-//! So a [mark](Mark) is written before the change, by whichever thread is told of it. A rerun that
-//! finds a file *ahead* of its own moment may make it anew, and may add to it. It may not read it.
+//! [The rule](super::rule) leaves a script free to ask whether a file exists, or to list a folder,
+//! and then to write there. The job's record hears of that only at the driver's next call, and the
+//! driver may die first. So a note is written before the change, by whichever thread is told of it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
-use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use stencil_model::files::Version;
 use stencil_model::{Iteration, folder_of};
 
-use super::access::FileAccess;
-use super::marks::{ABSENT, Found, Mark, Stores, hash, skew_ms};
+use super::access::{FileAccess, Found};
+use super::marks::Stores;
 use super::names::Names;
 
-/// Beyond so many paths, those that the driver has only read or only written are forgotten.
+/// Only so many paths are followed.
 const PATHS_MAX: usize = 1 << 16;
 /// A moment is an iteration, with the number of ops since it began in so many low bits.
 const OP_BITS: u32 = 28;
@@ -28,207 +27,77 @@ pub enum TrailUse {
     Of(FileAccess),
     /// The script itself asks whether it exists. Libraries also look at files that they only write.
     Question,
+    /// The script itself lists it.
+    Listing,
     /// It sets the file's time, which is how `touch` makes a file that is there already.
     Touch,
-    /// A library makes the file anew, although it has named it as if to update it.
+    /// A library names it, and nothing shows how that opens it.
+    Opening,
+    /// That library goes on to make the file anew.
     Creation,
-    /// It is not to count as ahead, since a logger rotates it.
-    Excused,
+    /// It is a file that is about to be renamed. Its removal follows, and then the new name's making.
+    Move,
 }
 
 /// The uses that a process has made before its job opens, each with what it found.
 #[derive(Clone, Debug, Default)]
 pub struct EarlyUses {
-    seen: BTreeSet<(String, TrailUse)>,
-    uses: Vec<(String, TrailUse, Found)>,
+    last: BTreeMap<String, TrailUse>,
+    pub(super) uses: Vec<(String, TrailUse, Found)>,
+    /// From this time on, an earlier job or code that is not observed may have written files too.
+    pub unheard_since_ms: Option<u64>,
 }
 
 impl EarlyUses {
     /// Notes a use of an absolute path. Call it before the use is made.
     pub fn note(&mut self, path: &str, how: TrailUse) {
-        if how == TrailUse::Creation {
-            self.seen.remove(&(path.into(), TrailUse::Of(FileAccess::Update)));
-        }
-        if how != TrailUse::Of(FileAccess::Look)
-            && self.uses.len() < PATHS_MAX
-            && self.seen.insert((path.into(), how))
-        {
-            let is_read = |access| self.seen.contains(&(path.into(), TrailUse::Of(access)));
-            let is_hashed = is_read(FileAccess::Read) || is_read(FileAccess::Update);
-            self.uses.push((path.into(), how, Found::at(path, !is_hashed)));
+        let matters = how != TrailUse::Of(FileAccess::Look) && self.uses.len() < PATHS_MAX;
+        if matters && self.last.insert(path.into(), how) != Some(how) {
+            self.uses.push((path.into(), how, Found::at(path)));
         }
     }
-
-    /// The files whose first use was a read, unless they had changed since `time_ms`.
-    pub(super) fn inherited(&self, time_ms: Option<u64>) -> impl Iterator<Item = &String> {
-        let mut met = BTreeSet::new();
-        let firsts =
-            self.uses.iter().filter(move |it| it.1 != TrailUse::Question && met.insert(&it.0));
-        let reads = firsts.filter(|it| it.1 == TrailUse::Of(FileAccess::Read));
-        reads
-            .filter(move |(.., it)| {
-                it.len != ABSENT && it.changed_ms <= time_ms.unwrap_or(u64::MAX)
-            })
-            .map(|it| &it.0)
-    }
-}
-
-/// Why a rerun cannot go on with a path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Conflict {
-    /// It reads or lists what is ahead.
-    Read,
-    /// It reads a log that has some lines twice.
-    Doubled,
-    /// It was told otherwise whether the file exists, and yet makes or removes it again.
-    Misled,
-    /// It has repeated an update, and that has changed the file.
-    Updated,
-    /// It was resumed, and reads what the exported script later replaced.
-    Exported,
-    /// Its tasks have done so.
-    ExportedInput,
-    /// It reads a file that unobserved code changes in each run, and not in the same way.
-    Unseen,
-}
-
-/// What this driver has done with one path.
-#[derive(Clone, Debug, Default)]
-struct Used {
-    /// How often it has used the contents.
-    count: u64,
-    mark: Option<Mark>,
-    file: Option<PathBuf>,
-    is_made: bool,
-    is_ahead: bool,
-    is_excused: bool,
-    /// Whether it has read it since it last replaced it.
-    is_read: bool,
-    /// From this moment on, the script may know whether it exists.
-    asked: Option<u64>,
-    /// The change by which the earlier driver made that answer untrue, and its moment.
-    misled: Option<(FileAccess, u64)>,
-    marked: Option<(FileAccess, u64)>,
-    /// Whether it has changed what it had read, and whether resumes know what that has left.
-    is_replaced: bool,
-    is_left_known: bool,
-}
-
-impl Used {
-    fn note_left(&mut self, path: &str, stores: &Stores) {
-        if let Some(mark) = self.mark.filter(|_| self.is_replaced && !self.is_left_known)
-            && !is_open(path)
-        {
-            _ = stores.save_for_resumes(path, &mark, Some(Found::at(path, false).digest));
-            self.is_left_known = true;
-        }
-    }
-}
-
-/// Updates that this driver repeats. They must leave the file as they found it.
-#[derive(Debug)]
-struct Repeated {
-    hash: u64,
-    until: u64,
-    /// In how many moments it has been updated, and whether it has been compared since.
-    count: u64,
-    is_compared: bool,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Trail {
     /// How far the script has come. Every run of it counts alike, wherever its blocks end.
     moment: AtomicU64,
-    /// Whether there is a conflict, or a repeated update.
-    is_due: AtomicBool,
     open: Mutex<Option<OpenTrail>>,
 }
 
 #[derive(Debug)]
 struct OpenTrail {
-    folder: PathBuf,
     stores: Stores,
     is_rerun: bool,
-    unobserved_since_ms: Option<u64>,
-    /// The moments between which earlier drivers started unobserved programs. `first` is the time.
-    programs: Option<Mark>,
-    used: BTreeMap<String, Used>,
-    /// How many of those were left when some were last forgotten.
-    kept: usize,
-    repeated: BTreeMap<String, Repeated>,
+    /// From this moment on, the script may know whether a path exists. It has not changed it yet.
+    asked: BTreeMap<String, u64>,
+    /// The change by which the earlier driver made such an answer untrue, and its moment.
+    misled: BTreeMap<String, (FileAccess, u64)>,
+    changed: BTreeSet<String>,
+    /// The folders that it has listed, each with false if it has removed that, and so made it anew.
+    listed: BTreeMap<String, bool>,
     names: Names,
-    /// The paths that tasks have read.
-    inputs: BTreeSet<String>,
-    conflict: Option<(String, Conflict)>,
-    has_changed: bool,
-    /// Why the latest change may not be made.
-    unmarked: Option<String>,
+    /// What the rerun does that it may not.
+    conflict: Option<String>,
 }
 
 impl Trail {
-    pub fn open(&self, folder: PathBuf, stores: Stores, is_rerun: bool, since_ms: Option<u64>) {
-        if !is_rerun {
-            _ = fs::remove_dir_all(&folder);
-            _ = fs::remove_file(folder.with_extension("programs"));
-        }
-        *self.open.lock() = Some(OpenTrail {
-            programs: Mark::load(&folder.with_extension("programs")),
-            folder,
-            stores,
-            is_rerun,
-            unobserved_since_ms: since_ms,
-            used: BTreeMap::new(),
-            kept: 0,
-            repeated: BTreeMap::new(),
-            names: Names::default(),
-            inputs: BTreeSet::new(),
-            conflict: None,
-            has_changed: false,
-            unmarked: None,
-        });
+    pub fn open(&self, stores: Stores, is_rerun: bool) {
+        let (asked, misled, changed, listed, names, conflict) = Default::default();
+        *self.open.lock() =
+            Some(OpenTrail { stores, is_rerun, asked, misled, changed, listed, names, conflict });
     }
 
     pub fn close(&self) {
-        if let Some(OpenTrail { stores, used, .. }) = &mut self.open.lock().take() {
-            used.iter_mut().for_each(|(path, it)| it.note_left(path, stores));
-        }
-    }
-
-    /// Call it when the script has changed `path`.
-    pub fn after_change(&self, path: &str) {
-        self.with_open(|open, _| {
-            open.used.get_mut(path).map(|it| it.note_left(path, &open.stores))
-        });
-    }
-
-    /// Notes that the job's tasks change files.
-    pub fn on_writer(&self) {
-        self.with_open(|open, _| open.note_change());
-    }
-
-    /// Notes that tasks have read `path`. The job itself compares one that its export names.
-    pub fn on_input(&self, path: &str, is_named: bool) {
-        self.with_open(|OpenTrail { inputs, used, stores, conflict, .. }, now| {
-            if inputs.len() < PATHS_MAX
-                && inputs.insert(path.into())
-                && !is_named
-                && used.get(path).is_none_or(|it| it.count == 0)
-                && stores.is_ahead_of_export(path, || Found::at(path, false), now)
-                && stores.file_for(path).is_none_or(|own_mark| !own_mark.exists())
-            {
-                conflict.get_or_insert((path.into(), Conflict::ExportedInput));
-            }
-        });
+        *self.open.lock() = None;
     }
 
     pub fn on_op(&self) {
         self.moment.fetch_add(1, Relaxed);
-        self.compare_repeated(false);
     }
 
     pub fn on_iteration(&self, iteration: Iteration) {
         self.moment.fetch_max(iteration.0 << OP_BITS, Relaxed);
-        self.compare_repeated(false);
     }
 
     pub fn moment(&self) -> u64 {
@@ -236,23 +105,11 @@ impl Trail {
     }
 
     pub fn is_in_first_iteration(&self) -> bool {
-        self.moment.load(Relaxed) >> OP_BITS == 0
+        self.moment() >> OP_BITS == 0
     }
 
     fn with_open<T>(&self, action: impl FnOnce(&mut OpenTrail, u64) -> T) -> Option<T> {
-        let mut open = self.open.lock();
-        let open = open.as_mut()?;
-        let outcome = action(open, self.moment.load(Relaxed));
-        self.is_due.store(open.conflict.is_some() || !open.repeated.is_empty(), Relaxed);
-        Some(outcome)
-    }
-
-    pub fn add_early_uses(&self, early: &EarlyUses) {
-        for (path, how, found) in &early.uses {
-            self.with_open(|open, now| open.before_use(path, *how, &|_| *found, now));
-        }
-        // It is too late to deny those.
-        self.take_unmarked().inspect(|why| eprintln!("warning: {why}"));
+        Some(action(self.open.lock().as_mut()?, self.moment()))
     }
 
     /// Notes that the script has made a folder or removed a name, or has failed to. Returns whether an
@@ -269,334 +126,131 @@ impl Trail {
         self.with_open(note).unwrap_or(false)
     }
 
-    pub fn before_use(&self, path: &str, how: TrailUse) {
-        if how == TrailUse::Of(FileAccess::Update) {
-            self.compare_repeated(false);
-        }
+    pub fn before_use(&self, path: &str, how: TrailUse, found: Found) {
         self.with_open(|open, now| {
-            // As it starts, a script may well list its inputs in a folder that has its results.
-            if how == TrailUse::Of(FileAccess::Look) && now > 0 && Path::new(path).is_dir() {
-                let names = format!("{path}/");
-                let found = |_| Found::at(&names, false);
-                return open.before_use(&names, TrailUse::Of(FileAccess::Read), &found, now);
-            }
-            open.before_use(path, how, &|is_log| Found::at(path, is_log), now);
-        });
-    }
-
-    /// Call it before `path` is made or removed.
-    pub fn before_other_names(&self, path: &str) {
-        self.with_open(|open, now| {
-            let names = format!("{}/", folder_of(path));
-            if open.used.get(&names).is_some_and(|it| it.is_read) {
-                let found = |_| Found::at(&names, false);
-                open.before_use(&names, TrailUse::Of(FileAccess::Replace), &found, now);
-            }
+            let conflict = open.before_use(path, how, found.len.is_some(), now);
+            open.conflict = open.conflict.take().or(conflict);
         });
     }
 
     /// Notes a program whose uses are not shown, and says whether it repeats an earlier driver's.
     pub fn before_unobserved_program(&self) -> bool {
+        let here = format!("{}/programs", std::env::current_dir().unwrap_or_default().display());
         let note = |open: &mut OpenTrail, now| {
-            if open.programs.is_some_and(|it| now <= it.until) {
-                return true;
+            let is_repeated = open.stores.get("started", &here).is_some_and(|[last]| now <= last);
+            if !is_repeated {
+                open.stores.save("started", &here, &[now]);
             }
-            let file = open.folder.with_extension("programs");
-            let mark = Mark::load(&file).unwrap_or_else(|| {
-                _ = fs::create_dir_all(folder_of(&file.to_string_lossy()));
-                _ = Mark::default().save(&file);
-                let first = Found::at(&file.to_string_lossy(), true).changed_ms;
-                Mark { first, since: now, ..Mark::default() }
-            });
-            _ = Mark { until: now, ..mark }.save(&file);
-            false
+            is_repeated
         };
         self.with_open(note).unwrap_or(false)
     }
 
-    /// Compares the files whose updates are repeated, ever less often unless `is_final`.
-    pub fn compare_repeated(&self, is_final: bool) {
-        if !self.is_due() {
-            return;
-        }
-        self.with_open(|OpenTrail { repeated, conflict, .. }, now| {
-            repeated.retain(|path, it| {
-                let is_over = is_final || now > it.until;
-                let is_due = is_over || it.count.is_power_of_two() && !it.is_compared;
-                // One that stays open beyond that iteration gets the records of new steps too.
-                if is_due && is_open(path) {
-                    return now >> OP_BITS <= it.until >> OP_BITS;
-                }
-                it.is_compared = true;
-                if is_due && hash(path) != it.hash {
-                    conflict.get_or_insert((path.clone(), Conflict::Updated));
-                }
-                !is_over
-            });
+    /// Notes what the script has read from such a program as it starts. Each run must read the same.
+    pub fn on_unheard_contents(&self, path: &str, version: Option<Version>) {
+        let Some(Version::Contents { hash, .. }) = version else { return };
+        self.with_open(|open, _| match open.stores.get("unheard", path) {
+            None => open.stores.save("unheard", path, &[hash as u64]),
+            Some(first) if first == [hash as u64] => {}
+            Some(_) => {
+                open.conflict = Some(format!(
+                    "reads `{path}`, which a program or compiled code changes as the script starts, \
+                     and may have changed twice. Give each version of a file a name of its own, and \
+                     start the script with `stencil run`"
+                ))
+            }
         });
     }
 
-    pub fn is_due(&self) -> bool {
-        self.is_due.load(Relaxed)
-    }
-
-    pub fn take_unmarked(&self) -> Option<String> {
-        self.with_open(|open, _| open.unmarked.take())?
-    }
-
-    pub fn take_conflict(&self) -> Option<(String, Conflict)> {
+    pub fn take_conflict(&self) -> Option<String> {
         self.with_open(|open, _| open.conflict.take())?
     }
 }
 
 impl OpenTrail {
-    fn before_use(&mut self, path: &str, how: TrailUse, found: &dyn Fn(bool) -> Found, now: u64) {
-        let mut used = self.used.remove(path).unwrap_or_else(|| {
-            let file = self.is_rerun.then(|| self.stores.file_for(path)).flatten();
-            Used {
-                mark: file.as_deref().and_then(|it| self.stores.load(it)),
-                file,
-                ..Used::default()
-            }
-        });
-        if how == TrailUse::Creation && used.count == 1 && !used.is_read {
-            self.conflict.take_if(|it| it.0 == path);
-            used.is_made = true;
-            if used.asked.is_none() && used.mark.take().is_some() {
-                _ = used.file.as_ref().map(fs::remove_file);
-            }
-        }
-        match self.judge(path, &mut used, how, found, now) {
-            Ok(Some(access)) => self.follow(path, &mut used, access, found, now),
-            Ok(None) => {}
-            Err(why) => {
-                used.count += 1;
-                self.conflict.get_or_insert((path.into(), why));
-            }
-        }
-        if self.used.len() > self.kept + PATHS_MAX {
-            self.used.retain(|_, it| it.mark.is_some());
-            self.kept = self.used.len();
-        }
-        self.used.insert(path.into(), used);
-    }
-
-    /// Compares a use with the earlier drivers' mark, and returns how it uses the contents.
-    fn judge(
+    fn before_use(
         &mut self,
         path: &str,
-        used: &mut Used,
         how: TrailUse,
-        found: &dyn Fn(bool) -> Found,
+        is_there: bool,
         now: u64,
-    ) -> Result<Option<FileAccess>, Conflict> {
+    ) -> Option<String> {
         let access = match how {
             TrailUse::Of(access) => access,
-            TrailUse::Question => FileAccess::Look,
+            TrailUse::Question | TrailUse::Opening => FileAccess::Look,
             TrailUse::Touch | TrailUse::Creation => FileAccess::Replace,
-            TrailUse::Excused => {
-                (used.is_excused, used.is_ahead) = (true, false);
-                self.repeated.remove(path);
-                return Ok(None);
-            }
+            TrailUse::Move | TrailUse::Listing => return None,
         };
-        if used.misled == Some((access, now)) {
-            return Err(Conflict::Misled);
-        } else if how == TrailUse::Touch {
-            return Ok(None);
+        // As it starts, a script may well list its inputs in a folder that has its results.
+        if how == TrailUse::Of(FileAccess::Look) && now > 0 && std::path::Path::new(path).is_dir() {
+            let is_first = !self.listed.contains_key(path) && self.is_rerun;
+            self.listed.entry(path.into()).or_insert(true);
+            let last = self.stores.get("listed", &format!("{path}/")).filter(|_| is_first);
+            return last.filter(|&[last]| now <= last).map(|_| {
+                format!(
+                    "lists `{path}/`, in which its earlier run later made or removed files. Give \
+                     each version of a file a name of its own, and open it by that name; or write \
+                     to another folder"
+                )
+            });
         }
-        let mark = used.mark.unwrap_or_default();
-        if used.count == 0 {
-            let here = found(used.mark.is_none() || mark.is_log || access == FileAccess::Look);
-            let is_there = here.len != ABSENT;
-            let is_remade = access >= FileAccess::Replace || self.is_changed_unobserved(used, here);
-            let is_ahead = match used.mark {
-                _ if used.is_excused => false,
-                Some(mark) => mark.is_ahead(here, now) && (is_there || !mark.is_made),
-                None => self.programs.is_some_and(|it| {
-                    (it.since..=it.until).contains(&now) && here.changed_ms >= it.first
-                }),
-            };
-            // Other code looks at a file just before it writes it, so only an earlier look counts.
-            let asked = match how {
-                TrailUse::Question => Some(now),
-                _ => (now > 0 && access <= FileAccess::Update).then_some(now + 1),
-            };
-            used.asked = used.asked.into_iter().chain(asked).min();
-            if used.mark.is_some_and(|it| asked.is_some_and(|asked| asked <= it.first_until))
-                && !(is_remade || used.is_excused)
-                && is_there == (mark.first == ABSENT)
-            {
-                if !is_there && now < mark.first_until {
-                    return Err(Conflict::Misled);
-                }
-                let change = if is_there { FileAccess::Replace } else { FileAccess::Remove };
-                used.misled = Some((change, mark.first_until));
-            }
-            // A file that was only made, as a cache is, has had no other contents.
-            let is_only_made = mark.last == ABSENT && now >= mark.until && !mark.is_doubled;
-            used.is_ahead = is_ahead && !is_remade && !(is_only_made && access == FileAccess::Read);
-            if access == FileAccess::Look || access == FileAccess::Read && !is_there {
-                return if used.is_ahead && !is_there { Err(Conflict::Read) } else { Ok(None) };
-            }
-            if access == FileAccess::Read {
-                self.judge_first_read(path, used, is_remade, &|| found(false), now)?;
-            }
-            used.is_made = is_remade || !is_there || mark.is_made;
-        }
-        self.judge_contents(path, used, access, found, (mark, now))
-    }
-
-    /// The part of [`Self::judge`] that is the same for each use. `mark` is from before this one.
-    fn judge_contents(
-        &mut self,
-        path: &str,
-        used: &mut Used,
-        access: FileAccess,
-        found: &dyn Fn(bool) -> Found,
-        (mark, now): (Mark, u64),
-    ) -> Result<Option<FileAccess>, Conflict> {
-        used.is_ahead &= used.mark.is_none() || mark.is_doubled || now <= mark.until;
-        let is_observed = self.unobserved_since_ms.is_none();
-        let is_unseen = mark.is_unseen && is_observed && now == 0;
-        match access {
-            FileAccess::Look => return Ok(None),
-            FileAccess::Update if is_unseen && (used.is_read || used.count == 0) => {
-                return Err(Conflict::Unseen);
-            }
-            FileAccess::Add | FileAccess::Replace if is_unseen && used.is_read => {
-                return Err(Conflict::Unseen);
-            }
-            FileAccess::Replace | FileAccess::Remove => {
-                used.is_ahead = false;
-                used.misled.take_if(|_| access == FileAccess::Remove);
-                self.repeated.remove(path);
-            }
-            _ if !used.is_ahead || access == FileAccess::Add => {}
-            _ if mark.is_doubled => return Err(Conflict::Doubled),
-            // A library may well write the same records again to a file that a driver has made.
-            _ if mark.is_made && mark.is_update => {
-                let until = mark.until;
-                let it = self.repeated.entry(path.into()).or_insert_with(|| Repeated {
-                    hash: found(false).hash(path),
-                    until,
-                    count: 0,
-                    is_compared: true,
-                });
-                it.count += u64::from(std::mem::take(&mut it.is_compared));
-                used.count += 1;
-                return Ok(None);
-            }
-            _ => return Err(Conflict::Read),
-        }
-        Ok(Some(access))
-    }
-
-    /// Whether a file has changed since this process began, if nothing would have told of that.
-    fn is_changed_unobserved(&self, used: &Used, here: Found) -> bool {
-        self.unobserved_since_ms.is_some_and(|began| {
-            let skew_ms = used.mark.and(used.file.as_deref()).and_then(skew_ms);
-            here.changed_ms > began.saturating_add_signed(skew_ms.unwrap_or(0))
+        let is_misled = match access {
+            FileAccess::Look | FileAccess::Read => self.on_look(path, (how, access), is_there, now),
+            _ if how == TrailUse::Touch => self.misled.get(path) == Some(&(access, now)),
+            _ => self.on_change(path, access, is_there, now),
+        };
+        is_misled.then(|| {
+            format!(
+                "has asked whether `{path}` exists, which its earlier run changed after it had \
+                 asked. Keep that fact in a variable, or give each version of a file a name of its \
+                 own"
+            )
         })
     }
 
-    /// Compares the first read of a file with what an exported job or unobserved code has left.
-    fn judge_first_read(
+    fn on_look(
         &mut self,
         path: &str,
-        used: &mut Used,
-        is_remade: bool,
-        found: &dyn Fn() -> Found,
+        how: (TrailUse, FileAccess),
+        is_there: bool,
         now: u64,
-    ) -> Result<(), Conflict> {
-        match used.mark {
-            Some(mark) if mark.is_unseen && now == 0 && found().digest != mark.first => {
-                return Err(Conflict::Unseen);
-            }
-            // A program may make it from what the program's earlier run has left there.
-            None if is_remade && now == 0 => {
-                let first = found().digest;
-                self.save(
-                    path,
-                    used,
-                    Mark { first, last: first, is_unseen: true, ..Mark::default() },
-                );
-            }
-            None if !(is_remade || used.is_excused)
-                && self.stores.is_ahead_of_export(path, found, now) =>
-            {
-                return Err(Conflict::Exported);
-            }
-            _ => {}
+    ) -> bool {
+        // Other code looks at a file just before it writes it, so only an earlier look counts.
+        let asked = if how.0 == TrailUse::Question { now } else { now + 1 };
+        if self.changed.contains(path) || asked == 1 && now == 0 || self.asked.len() >= PATHS_MAX {
+            return false;
         }
-        Ok(())
-    }
-
-    /// Leaves a mark, if a rerun could find the change that is about to be made.
-    fn follow(
-        &mut self,
-        path: &str,
-        used: &mut Used,
-        access: FileAccess,
-        found: &dyn Fn(bool) -> Found,
-        now: u64,
-    ) {
-        if !used.is_made && access > FileAccess::Read && !path.ends_with('/') {
-            self.note_change();
-        }
-        let is_asked = used.asked.is_some_and(|it| it <= now);
-        let is_rewritten = (FileAccess::Update..=FileAccess::Replace).contains(&access);
-        used.is_read |= is_rewritten && self.inputs.contains(path);
-        let is_marked = match access {
-            FileAccess::Look | FileAccess::Read => false,
-            FileAccess::Update | FileAccess::Add => true,
-            _ => used.is_read || is_asked && used.mark.is_none(),
+        self.asked.entry(path.into()).and_modify(|it| *it = asked.min(*it)).or_insert(asked);
+        let first = self.is_rerun.then(|| self.stores.get("asked", path)).flatten();
+        let Some([then, _]) = first.filter(|it| asked <= it[0] && it[1] != u64::from(is_there))
+        else {
+            return false;
         };
-        used.is_replaced |= used.is_read && is_rewritten && !path.ends_with('/');
-        used.is_left_known &= access <= FileAccess::Read;
-        used.is_read = access == FileAccess::Read || used.is_read && access < FileAccess::Replace;
-        used.count += 1;
-        if !is_marked || used.marked.replace((access, now)) == Some((access, now)) {
-            return;
-        }
-        let (is_log, is_update) = (access == FileAccess::Add, access == FileAccess::Update);
-        let (last, is_made, is_doubled) = (found(is_log).digest, used.is_made, used.is_ahead);
-        if last == ABSENT && !is_log && !is_asked {
-            used.marked = None;
-            return;
-        }
-        let versions = Mark::for_change(used.mark, last, now);
-        let mark = Mark { is_made, is_update, is_log, is_doubled, ..versions };
-        if used.is_replaced {
-            _ = self.stores.save_for_resumes(path, &mark, None);
-        }
-        self.save(path, used, mark);
+        let change = if is_there { FileAccess::Replace } else { FileAccess::Remove };
+        self.misled.insert(path.into(), (change, then));
+        // A file that is read in place of being made at this moment is a cache.
+        now < then && (!is_there || how.1 == FileAccess::Read)
     }
 
-    /// The folder's existence tells the next run that a new job may not find what this one did.
-    fn note_change(&mut self) {
-        if !std::mem::replace(&mut self.has_changed, true) {
-            _ = fs::create_dir_all(&self.folder);
-        }
-    }
-
-    fn save(&mut self, path: &str, used: &mut Used, mark: Mark) {
-        used.file = used.file.take().or_else(|| self.stores.file_for(path));
-        match used.file.as_ref().map(|it| self.stores.save(&mark, it)) {
-            Some(Err(error)) if !mark.is_unseen => {
-                // The script may try again.
-                (used.marked, used.is_read) = (None, used.is_read || used.is_replaced);
-                self.unmarked = Some(format!(
-                    "the script may not change `{path}`, since no mark of that can be kept for a \
-                     rerun ({error}); free some space on its disk, and run the script again"
-                ));
+    fn on_change(&mut self, path: &str, access: FileAccess, is_there: bool, now: u64) -> bool {
+        let folder = folder_of(path);
+        if is_there == (access == FileAccess::Remove) {
+            let is_asked = self.asked.get(path).is_some_and(|&it| it <= now);
+            if is_asked && self.stores.get::<2>("asked", path).is_none() {
+                self.stores.save("asked", path, &[now, is_there.into()]);
             }
-            _ => used.mark = Some(mark),
+            if self.listed.get(folder) == Some(&true) {
+                self.stores.save("listed", &format!("{folder}/"), &[now]);
+            }
+            if let Some(is_kept) = self.listed.get_mut(path).filter(|it| is_there && **it) {
+                *is_kept = false;
+                self.stores.prepare("listed", &format!("{path}/")).inspect(|it| it.remove());
+            }
         }
+        self.asked.remove(path);
+        if self.changed.len() < PATHS_MAX {
+            self.changed.insert(path.into());
+        }
+        self.misled.remove(path) == Some((access, now))
     }
-}
-
-/// A library has not finished with a file that it holds open.
-fn is_open(path: &str) -> bool {
-    super::held::open_paths("self").any(|it| it == path)
 }

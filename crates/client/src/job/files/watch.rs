@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
@@ -9,10 +10,8 @@ use stencil_model::results::{ExportedResults, is_dated};
 use stencil_model::{DriverUse, folder_of};
 use stencil_protocol::client::{ResultKind, Results, folders_above};
 
-use super::access::{FileAccess, Stamp};
-use super::exported::Exported;
-use super::exported_results::ExportedVersions;
-use super::inherited::Inherited;
+use super::access::{FileAccess, Found, Stamp};
+use super::rule::Rule;
 use super::trail::{Trail, TrailUse};
 
 /// The uses that a job has yet to take, and the files that it protects.
@@ -24,30 +23,21 @@ pub struct FileWatch {
     lasting: Mutex<BTreeSet<(String, FileAccess)>>,
     results: Mutex<Results>,
     outputs: Mutex<BTreeMap<String, ()>>,
-    has_compiled_code: AtomicBool,
+    has_unobserved_code: AtomicBool,
     has_new_unobserved_code: AtomicBool,
-    pub(super) exported: Exported,
     exported_results: Mutex<ExportedResults>,
-    pub(super) exported_versions: ExportedVersions,
-    pub(super) inherited: Inherited,
+    pub(super) rule: Mutex<Rule>,
     pub(super) trail: Trail,
 }
 
 impl FileWatch {
-    /// Notes a use of an absolute path. Call it before the use is made.
-    pub fn note(&self, path: &str, access: FileAccess) {
+    /// Notes a use of an absolute path for the ledger.
+    pub(super) fn add(&self, path: &str, access: FileAccess) {
         if self.is_in_output(path) {
             return;
         }
-        if matches!(access, FileAccess::Update | FileAccess::Add) {
-            self.exported.before_change_in_place(path);
-        }
-        self.exported_versions.before_use(path, access);
-        self.inherited.before_use(path, access);
-        self.trail.before_use(path, TrailUse::Of(access));
         let stamp = if access == FileAccess::Update { Stamp::of(path) } else { Stamp::default() };
         let folder = changes_names(path, access).then(|| (folder_of(path).into(), FileAccess::Add));
-        folder.iter().for_each(|_| self.trail.before_other_names(path));
         let (mut uses, lasting) = (self.uses.lock(), self.lasting.lock());
         // The uses lose their order, and this read would seem to be of the earlier contents.
         if access == FileAccess::Read && uses.contains_key(&(path.into(), FileAccess::Replace)) {
@@ -60,25 +50,69 @@ impl FileWatch {
         }
     }
 
-    /// Notes as updates what unobserved programs have done to the files that the export names.
-    pub(super) fn note_unobserved_changes(&self) {
-        let changed = self.exported.take_unobserved_changes().into_iter();
-        self.uses.lock().extend(changed.map(|it| ((it, FileAccess::Update), Stamp::default())));
+    /// Notes a use of an absolute path. Call it before the use is made.
+    pub fn note(&self, path: &str, how: TrailUse) {
+        if self.is_in_output(path) {
+            return;
+        }
+        if !self.is_of_output(path) {
+            self.follow(path, how, Found::at(path));
+        }
+        match how {
+            TrailUse::Of(access) => self.add(path, access),
+            TrailUse::Opening => self.add(path, FileAccess::Update),
+            _ => {}
+        }
     }
 
-    /// Why the use that was noted last may not be made, if no rerun could learn of it.
-    pub fn take_unmarked(&self) -> Option<String> {
-        self.trail.take_unmarked()
+    /// Notes a use for the rule and for reruns.
+    pub(super) fn follow(&self, path: &str, how: TrailUse, found: Found) {
+        self.trail.before_use(path, how, found);
+        let mut rule = self.rule.lock();
+        match how {
+            TrailUse::Of(access) => rule.note(path, access, found),
+            TrailUse::Opening => rule.on_opened(path, found),
+            TrailUse::Creation => rule.on_creation(path),
+            TrailUse::Move => rule.before_move(path, found),
+            TrailUse::Question if self.trail.moment() > 0 && !Path::new(path).exists() => {
+                rule.on_question(path)
+            }
+            TrailUse::Listing if self.trail.moment() > 0 => rule.on_question(path),
+            _ => {}
+        }
     }
 
-    /// Notes a use that matters only to reruns. Call it before the use is made.
-    pub fn note_for_reruns(&self, path: &str, how: TrailUse) {
-        if how == TrailUse::Creation {
-            self.exported.before_creation(path);
+    /// Why the rule for files forbids this use, if it does. The job then goes no further.
+    pub fn denial(&self, path: &str, access: FileAccess) -> Option<String> {
+        let is_own = access == FileAccess::Look || self.is_of_output(path);
+        (!is_own).then(|| self.rule.lock().denial(path, access, Found::at(path)))?
+    }
+
+    /// Whether the script has read, missed or listed `path`, which no task may then change.
+    pub fn has_read(&self, path: &str) -> bool {
+        let rule = self.rule.lock();
+        rule.has_read(path) || rule.has_asked(path)
+    }
+
+    /// Call it before a program starts whose uses are not shown.
+    pub(super) fn expect_unheard_drafts(&self) {
+        // Files are stamped by a clock that stands still for up to 20 ms.
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        self.rule.lock().unheard_since_ms.get_or_insert(now - 20);
+    }
+
+    /// Ends a step. Returns a file that the script has opened again to update it, and still has open.
+    pub(super) fn end_step(&self) -> Option<String> {
+        let updated = self.rule.lock().end_step();
+        if self.has_unobserved_code.load(Ordering::Relaxed) {
+            self.expect_unheard_drafts();
         }
-        if !self.is_in_output(path) {
-            self.trail.before_use(path, how);
-        }
+        updated.first().inspect(|_| stencil_paths::Reading::close_unneeded())?;
+        let links = std::fs::read_dir("/proc/self/fd").ok()?.flatten().map(|it| it.path());
+        let can_write =
+            |it: &PathBuf| it.symlink_metadata().is_ok_and(|it| !it.permissions().readonly());
+        let open = BTreeSet::from_iter(links.filter(can_write).flat_map(std::fs::read_link));
+        updated.into_iter().find(|it| open.contains(Path::new(it)))
     }
 
     /// Notes that the script has made a folder or removed a name, or has failed to since that was
@@ -107,15 +141,11 @@ impl FileWatch {
         uses.extend(std::mem::take(&mut *lasting).into_iter().map(|it| (it, Stamp::default())));
     }
 
-    /// Notes that the process has code which uses files without letting the job wait or save first.
-    /// Unless that is observed, this watch is not told of its uses either.
-    pub fn note_compiled_code(&self, is_observed: bool) {
-        self.has_compiled_code.store(true, Ordering::Relaxed);
-        self.has_new_unobserved_code.store(!is_observed, Ordering::Relaxed);
-    }
-
-    pub(super) fn has_compiled_code(&self) -> bool {
-        self.has_compiled_code.load(Ordering::Relaxed)
+    /// Notes that the process has code which uses files, and of whose uses this watch is not told.
+    pub fn note_unobserved_code(&self) {
+        self.has_unobserved_code.store(true, Ordering::Relaxed);
+        self.has_new_unobserved_code.store(true, Ordering::Relaxed);
+        self.expect_unheard_drafts();
     }
 
     pub(super) fn take_unobserved_code(&self) -> bool {
@@ -139,6 +169,7 @@ impl FileWatch {
 
     pub(super) fn release_results(&self) {
         self.results.lock().clear();
+        self.rule.lock().is_catching_up = false;
     }
 
     pub(super) fn release_exported_results(&self) {
@@ -155,12 +186,6 @@ impl FileWatch {
                 stencil_paths::size_of_data,
             )
             && !self.is_of_output(path)
-    }
-
-    /// Whether `path` is such a log, and has lines from after the export.
-    pub fn has_outgrown_export(&self, path: &str) -> bool {
-        std::fs::metadata(path)
-            .is_ok_and(|it| self.exported_results.lock().has_grown(path, it.len()))
     }
 
     /// Whether a file that has been destroyed at `path` was such a result.
@@ -203,7 +228,7 @@ impl FileWatch {
 
     /// Whether `path` lies in the folder of an output that this driver writes.
     pub fn is_in_output(&self, path: &str) -> bool {
-        self.outputs.lock().keys().any(|folder| std::path::Path::new(path).starts_with(folder))
+        self.outputs.lock().keys().any(|folder| Path::new(path).starts_with(folder))
     }
 
     /// The same, or else whether it is a file of one that is split by dates.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use stencil_model::files::FileUse;
-use stencil_model::results::{ExportedResults, Maker, is_past_set_up};
+use stencil_model::results::{ExportedResults, Maker};
 use stencil_model::{Arg, FieldId, Iteration, PartitionId, RestartPoint, ValueId};
 use stencil_protocol::JobId;
 use stencil_protocol::client::{
@@ -79,9 +79,12 @@ impl Job {
         all.map(|it| (it.path.into(), it.maker))
     }
 
-    /// What a worker that begins with this schema must keep from the tasks of a resumed set-up.
-    pub fn results_kept_from(&self, schema: &stencil_model::Schema) -> ExportedResults {
-        if is_past_set_up(schema) { Default::default() } else { self.exported_results().collect() }
+    /// What a worker must know of the results that the job's export names.
+    pub fn results_kept_from(&self, _: &stencil_model::Schema) -> ExportedResults {
+        let mut results = ExportedResults::from_iter(self.exported_results());
+        let jobs = self.exports.origin.iter().flat_map(|it| it.contents.description.jobs());
+        results.first_job = jobs.last();
+        results
     }
 
     /// Fails if these tasks have found a result of the job's export as its set-up has left that.

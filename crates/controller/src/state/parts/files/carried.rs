@@ -51,11 +51,6 @@ impl Carried {
         self.versions.first().is_some_and(|it| it.0 > 0)
     }
 
-    /// What a task has depended on before anything changed it.
-    pub fn first_found(&self) -> Option<Version> {
-        self.versions.first().filter(|it| it.0 == 0)?.1
-    }
-
     pub fn is_from_export(&self) -> bool {
         self.exported.is_some()
     }

@@ -145,14 +145,17 @@ impl Ledger {
         shortest.into_iter().for_each(|(path, len)| self.paths.entry(path).on_log_found(len));
         for used in uses.iter().filter(is_lasting) {
             let is_alone = changers.get(&(used.serial, &used.path)) < Some(&2);
-            self.check_restored(used, name(used), checkpoints, is_alone)?;
+            if !used.is_write_once {
+                self.check_restored(used, name(used), checkpoints, is_alone)?;
+            }
             self.on_task(used, name(used), saved)?;
         }
         self.until = self.until.max(until);
+        self.undoing.committed = self.until;
         self.paths.prune(saved, self.until, self.until)
     }
 
-    /// Fails if a rollback has not put back what the task has used.
+    /// Fails if a rollback has not put back what the task has used. Only logs of earlier formats need it.
     fn check_restored(
         &mut self,
         used: &FileUse,
@@ -208,7 +211,8 @@ impl Ledger {
         let is_repeated = serial.block < self.until;
         let is_compared = change.is_none() || does.changes;
         if let Some(found) = found.filter(|_| is_compared) {
-            history.compare(*serial, found).map_err(|expected| {
+            let as_left = history.compare_with_left(used);
+            as_left.and_then(|()| history.compare(*serial, found)).map_err(|expected| {
                 // The user is told of the new version, and may resume an export in order to keep it.
                 history.carried.release_input();
                 other_version(kernel, path, expected, found)
@@ -279,8 +283,7 @@ impl Ledger {
         let mut in_place = None;
         for note in notes {
             match note {
-                FileNote::Barrier | FileNote::Outdated(_) => {}
-                FileNote::Held(paths) => self.undoing.held = paths,
+                FileNote::Barrier | FileNote::Outdated(_) | FileNote::Held(_) => {}
                 FileNote::Awaited(kernels) => self.awaited = (place, kernels),
                 FileNote::InPlace { path, base } => in_place = Some((path, base)),
                 FileNote::Output(path) => {
@@ -376,6 +379,7 @@ impl Ledger {
     pub fn truncate(&mut self, place: u64) {
         self.paths.histories_mut().for_each(|history| history.truncate(place));
         (self.until, self.barrier) = (self.until.min(place), self.barrier.min(place));
+        self.undoing.committed = self.until;
         (self.awaited, self.late_change) = Default::default();
     }
 
@@ -443,8 +447,8 @@ fn other_version(kernel: &str, path: &str, expected: Version, found: Version) ->
     };
     format!(
         "kernel `{kernel}` reads `{path}`, which {how}. Tasks run after their launch and may run \
-         again, so an input must be the same on every machine, and may change only in the script, \
-         inside its job, after job.wait(). Put it back as it was, unless the script does so. \
+         again, so an input must be the same on every machine, and may not change until the job has \
+         ended. Put it back as it was, and give each version of a file a name of its own. \
          {GO_ON}. To keep the new version instead, export the job and resume it"
     )
 }

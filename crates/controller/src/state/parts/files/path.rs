@@ -99,6 +99,14 @@ impl PathHistory {
         Ok(())
     }
 
+    /// Gives the version that a task has left, if this one has read another.
+    pub fn compare_with_left(&self, used: &FileUse) -> Result<(), Version> {
+        let is_later =
+            self.by_tasks[Deed::Write as usize].is_some_and(|it| it.serial < used.serial);
+        let found = used.found.filter(|it| used.is_write_once && is_later && it.was_read());
+        self.left.filter(|left| found.is_some_and(|it| it != *left)).map_or(Ok(()), Err)
+    }
+
     /// Notes a task's use, and says whether it may have changed the names in the path's folder.
     pub fn on_task(&mut self, serial: Serial, change: Option<FileChange>) -> bool {
         self.last_task = Some(serial.block);
@@ -323,15 +331,15 @@ impl PathHistory {
         let [is_read, is_written] = [Deed::Read, Deed::Write].map(|it| self.place_of(it).is_some());
         let [_, added, written] = self.by_driver;
         let (changed, changed_by_driver) = (self.changed_by_task(), added.max(written));
+        let is_log = self.left.is_none() && self.place_of(Deed::Add).is_some();
         TaskUses {
             is_read,
             is_written,
             changed,
             changed_by_driver,
             version,
-            left: self.left,
-            has_repeats: self.restored.has_repeats,
-            updated_from: self.carried.first_found().filter(|_| changed.is_some() && written == 0),
+            left: self.left.or_else(|| self.carried.change_before(u64::MAX)?.1.filter(|_| is_log)),
+            is_log,
         }
     }
 

@@ -20,6 +20,7 @@ fn read(block: u64, partition: u32, path: &str, hash: u128) -> FileUse {
         left: None,
         set_up: None,
         prior: None,
+        is_write_once: true,
     }
 }
 

@@ -1,0 +1,71 @@
+//! Small facts about paths, which every machine that sees a path sees too.
+//!
+//! A note is a symbolic link whose target is a few numbers, so one call makes it whole.
+
+use std::fs::{self, DirBuilder};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, symlink};
+use std::path::{Path, PathBuf};
+
+use crate::stores::name_for;
+
+/// The kind of note by which a job's tasks and its script say where they have first read a path.
+pub const READ: &str = "read";
+/// The same for where they have first added to it.
+pub const LOG: &str = "log";
+/// Stands for the attempt in such a note of the script's, which holds in all of them.
+pub const OF_SCRIPT: u64 = u64::MAX;
+
+/// The place of one note.
+pub struct Note(PathBuf);
+
+impl Note {
+    /// The note of this `kind` about `path`, among those in `folder`.
+    pub fn new(folder: &Path, kind: &str, path: &Path) -> Self {
+        Self(folder.join(kind).join(name_for(path)))
+    }
+
+    /// Its numbers, if it is there and has so many.
+    pub fn get<const N: usize>(&self) -> Option<[u64; N]> {
+        let text = self.0.read_link().ok()?;
+        let numbers = text.to_str()?.split(' ').map(|it| it.parse().ok());
+        numbers.collect::<Option<Vec<_>>>()?.try_into().ok()
+    }
+
+    /// Makes it, in place of any other.
+    pub fn set(&self, numbers: &[u64]) -> io::Result<()> {
+        let text = Vec::from_iter(numbers.iter().map(u64::to_string)).join(" ");
+        symlink(&text, &self.0).or_else(|_| {
+            self.remove();
+            DirBuilder::new().recursive(true).mode(0o700).create(self.0.with_file_name(""))?;
+            crate::stores::unless(io::ErrorKind::AlreadyExists, symlink(&text, &self.0))
+        })
+    }
+
+    /// The same, and puts it on disk.
+    pub fn save(&self, numbers: &[u64]) -> io::Result<()> {
+        self.set(numbers)?;
+        self.0.parent().map_or(Ok(()), stencil_durable::sync_if_stored)
+    }
+
+    /// Removes it, if it is there.
+    pub fn remove(&self) {
+        _ = fs::remove_file(&self.0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_has_its_last_numbers_and_a_damaged_one_has_none() {
+        let folder = tempfile::tempdir().unwrap();
+        let note = Note::new(&folder.path().join("store"), READ, "/a".as_ref());
+        note.set(&[1, 2]).and_then(|()| note.save(&[3, u64::MAX])).unwrap();
+        assert_eq!((note.get(), note.get::<3>()), (Some([3, u64::MAX]), None));
+        note.remove();
+        symlink("3 x", &note.0).unwrap();
+        assert_eq!(note.get::<2>(), None);
+    }
+}
