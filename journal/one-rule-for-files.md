@@ -36,7 +36,7 @@ The controllers' ledger stays, since it finds races. So do its checks of copies,
 
 ## What it gains
 
-The product has about 2,750 fewer lines. Thirteen listed bugs are gone, and two are new.
+The product has about 2,500 fewer lines. Thirteen listed bugs are gone, and two are new.
 
 | Bugs | Why they are gone |
 |---|---|

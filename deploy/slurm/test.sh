@@ -708,23 +708,26 @@ test_the_time_limit_leaves_files_as_they_were_at_the_export() {
     cat >tally.py <<'EOF'
 import os, sys, time, numpy as np, stencil
 
-def advance(u):
+def count(name, step):
+    np.save(f"{name}{step + 1}", np.load(f"{name}{step}.npy") + 1)
+
+def advance(u, step, kind=sys.argv[1]):
     time.sleep(0.02)
-    np.save("task.npy", np.load("task.npy") + 1)
+    count(f"{kind}_task", step)
 
 state = stencil.State() if sys.argv[1] == "state" else None
 with stencil.Job() as job:
     u = job.grid((4,), (1,)).field("u")
     for step in job.steps(400, state):
-        job.launch(advance, stencil.write(u))
+        job.launch(advance, stencil.write(u), step)
         if state:
-            np.save("driver.npy", np.load("driver.npy") + 1)
+            count("driver", step)
         print("step", step, flush=True)
-print("the tallies are", np.load("task.npy"), np.load("driver.npy"))
+print("the tallies are", np.load(f"{sys.argv[1]}_task400.npy"), np.load("driver400.npy") if state else 0)
 EOF
     local kind
     for kind in state:400 plain:0; do
-        "$STENCIL_PYTHON" -c 'import numpy as np; np.save("task", 0); np.save("driver", 0)'
+        "$STENCIL_PYTHON" -c 'import numpy as np; [np.save(it, 0) for it in ("state_task0", "plain_task0", "driver0")]'
         submit "${kind%:*}" 3 run tally.py -- "${kind%:*}"
         eventually has_logged "step 5"
         scancel --batch --signal=USR1 "$id"

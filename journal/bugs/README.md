@@ -29,7 +29,7 @@ So a case that a file says remains may have ended, and a script that it names in
 | rest of driver 2 | [A rerun reset an input before it opened its job](driver-2-rerun-resets-an-input.md) |
 | rest of driver 2 | [A rerun reset an input, and skipped the step that had changed it](driver-2-skipped-step-changed-a-file.md) |
 | driver 2, leader 1 | [Input files were read again after they had changed](driver-2-input-files-read-again.md) |
-| full disks | [A wait for input files does not return while every disk is full](new-wait-with-full-disks.md) (open) |
+| full disks | [A wait for input files does not return while every disk is full](new-wait-with-full-disks.md) |
 | driver 3 | [What only a declared model's methods reached was lost at a restart](driver-3-methods-of-a-declared-model.md) |
 | driver 4 | [A resumed job ran the old library](driver-4-resume-runs-the-old-library.md) |
 | driver 5 | [A set-up call reset what the kernel had captured](driver-5-set-up-resets-captured-state.md) |
@@ -731,7 +731,7 @@ So a case that a file says remains may have ended, and a script that it names in
 - [A core that caught up on a launch with numbers alone repeated its line in a log](catching-up-repeats-a-line.md)
 - [A replay's writes to a former log went nowhere](replay-writes-to-nothing.md)
 - [A new log with a second name failed its replay](new-log-with-a-second-name.md)
-- [A resume refuses a link to a task's file (open)](resume-refuses-a-link.md)
+- [A resume refuses a link to a task's file](resume-refuses-a-link.md)
 - [A resume was denied clearing its kernels' scratch folder](cleared-scratch-folder.md)
 - [Two libraries that each set a common one up failed the job](common-library-is-set-up-twice.md)
 - [An output gave a computed field another field's coordinates](computed-field-with-anothers-coordinates.md)

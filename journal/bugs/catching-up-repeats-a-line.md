@@ -16,3 +16,5 @@ So the worker asks that. It remembers such a call only for the partition that ma
 **Test.** `test_a_call_that_sets_nothing_runs_in_every_partition`, in `python/tests/test_sound_libraries.py`, and `python/tests/test_lines_of_set_up_calls.py`.
 
 **Since then,** the call in every partition has been [held back](fixes-held-back.md#sharing-a-common-library-and-a-call-in-every-partition). The repeated line did not go with it. A worker now remembers each partition in which it has made a call that left no log open, whatever that call has read (`test_although_a_copy_has_missed_it`).
+
+**Since then,** [one rule for files](../one-rule-for-files.md) has ended what remained.

@@ -17,3 +17,5 @@ The machine that begins an export copies such files into it. It takes each from 
 **What it left.** Files beyond that size, or beyond 1,024, are left out, and so are those on one machine's own disk. A periodic export can miss a file if the job saves twice before it has begun.
 
 **Test.** `test_a_resume_can_be_given_them`, in `python/tests/test_files_in_exports.py`, is expected to fail.
+
+**Since then,** [one rule for files](../one-rule-for-files.md) has ended what remained.

@@ -14,3 +14,5 @@ So showing the old contents would give the second a wrong answer, and refusing w
 **Cost.** A `stat` of each such file, on each core at each launch.
 
 **Test.** `test_a_change_to_a_first_call_s_file_is_refused_at_once` in `python/tests/test_later_copies.py`. `testing/known_issues/answers/first_call_reads_a_later_file.py` shows the rest.
+
+**Since then,** [one rule for files](../one-rule-for-files.md) has ended what remained.

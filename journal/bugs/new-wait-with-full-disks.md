@@ -1,4 +1,4 @@
-# A wait for input files does not return while every disk is full (open)
+# A wait for input files does not return while every disk is full
 
 Reports: full disks.
 
@@ -19,3 +19,5 @@ To notice the change and fail would let a power cut end a sound job. A wait lose
 But when another program then replaced the file, and one worker was killed, the job gave 200 for 101, with exit code 0. So we undid it.
 
 **Test.** `saved/wait_blocks_while_every_disk_is_full` among the known issues.
+
+**Since then,** [one rule for files](../one-rule-for-files.md) has ended what remained.

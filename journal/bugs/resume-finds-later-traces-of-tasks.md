@@ -18,3 +18,5 @@
 No mark is left for a file that a task makes without asking for it first, since every result would need one. The script's programs and compiled code are not compared with the marks.
 
 **Test.** `python/tests/test_changes_after_exports.py`.
+
+**Since then,** [one rule for files](../one-rule-for-files.md) has ended what remained.

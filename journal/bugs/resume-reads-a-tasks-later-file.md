@@ -18,3 +18,5 @@ A repeated step that reads its tasks' log finds the lines up to the export. To r
 **Cost.** Each such file is hashed when the driver first reads it.
 
 **Test.** `test_a_later_version_is_not_read` in `python/tests/test_resumed_results.py`.
+
+**Since then,** [one rule for files](../one-rule-for-files.md) has ended what remained.

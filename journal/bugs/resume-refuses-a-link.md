@@ -1,4 +1,4 @@
-# A resume refuses a link to a task's file (open)
+# A resume refuses a link to a task's file
 
 Found by an independent tester (a model), on tasks' files under faults.
 
@@ -9,3 +9,5 @@ Found by an independent tester (a model), on tasks' files under faults.
 **Fix.** None was built. A link's version should be its target's name, but stored exports name contents, and a target in an unwatched place is compared only through its link.
 
 **Test.** `python/tests/test_resumed_links.py` is expected to fail.
+
+**Since then,** [one rule for files](../one-rule-for-files.md) has ended what remained.

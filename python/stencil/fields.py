@@ -305,9 +305,8 @@ class TiledField(Field):
         further axes must have length one. Packed and missing items are decoded by xarray. Every
         machine must see the file under this path.
 
-        This waits until the tiles are read, so the script may then replace the file. If a library
-        or another program does that, call `job.wait()` first. Otherwise a rollback may read it
-        again, and fails the job if it finds other values.
+        This waits until the tiles are read. The file may not change until the job has ended, since
+        a rollback may read it again.
 
         Named axes are matched to the grid's, and put in the order of its coordinates. With
         `align=False` they are taken as they are stored.

@@ -2,9 +2,8 @@
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
-use std::time::Duration;
 
 use stencil_client::Cluster;
 use stencil_kernels::python::interpreter;
@@ -16,8 +15,6 @@ use super::resume::{ResumeArg, resume_for_driver};
 use crate::{Context, Error, Result, Target};
 
 const HAS_PACKAGE: &str = "import importlib.util as u; exit(not u.find_spec('stencil._driver'))";
-const POLL: Duration = Duration::from_millis(200);
-const FAILOVER_MAX: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -71,9 +68,6 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
         let cluster = Cluster::connect(cluster.ok_or_else(needs_one)?)?;
         args.name = Some(resume_for_driver(&cluster, from, args.name.as_deref(), context)?);
     }
-    if let (Some(folder), Some(name)) = (cluster, &args.name) {
-        wait_for_input_files(folder, name);
-    }
     let mut python = Command::new(interpreter());
     stencil_node::startup::prepare(&mut python).map_err(cannot_start)?;
     args.driver.cpu.apply(&mut python)?;
@@ -114,22 +108,6 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
 
 fn cannot_start(error: std::io::Error) -> Error {
     Error::failed(format!("cannot start Python: {error}"))
-}
-
-/// The script may write the first contents of its input files before it opens its job, so it must not
-/// begin while the job can still read the last. Any trouble with the cluster is left for it to report.
-fn wait_for_input_files(folder: &Path, name: &str) {
-    let Ok(cluster) = Cluster::connect(folder) else { return };
-    let (mut cluster, mut has_waited) = (cluster.with_timeout(Duration::ZERO), false);
-    while let Ok(status) = cluster.status_with_leader()
-        && status.jobs.iter().any(|job| job.name == name && job.needs_input_files)
-    {
-        if !std::mem::replace(&mut has_waited, true) {
-            eprintln!("Waiting until {name} has saved the work that may read its input files.");
-            cluster = cluster.with_timeout(FAILOVER_MAX);
-        }
-        std::thread::sleep(POLL);
-    }
 }
 
 fn check_package() -> Result<()> {

@@ -41,10 +41,6 @@ const WITHHELD_MEMORY_PARTS: u64 = 5;
 const OTHER_ANSWER: &str = "a fetch that was repeated for a new driver gave another answer, so a \
     kernel that writes its field is not deterministic";
 
-const SAVE_UNDONE: &str = "the cluster's log may have lost a checkpoint that the driver had waited for, \
-    so files that kernels read may have changed since the job's last one; start the job again, or \
-    resume it from an export";
-
 /// Why a session is over.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum End {
@@ -83,15 +79,6 @@ pub struct Session {
     wanted_page: Option<u64>,
     /// The value for which the driver has last had to wait.
     awaited: Option<ValueId>,
-    /// How many statements are known to be saved, and how many the driver has last asked for.
-    saved: StatementId,
-    awaited_save: StatementId,
-    /// The last such wait that is over: how many statements it asked for, and how many were issued.
-    passed_wait: Option<(StatementId, StatementId)>,
-    /// No later statement reads files.
-    readers: StatementId,
-    /// Whether any does, or is about to be issued.
-    reads_files: bool,
     file_news: Vec<FileNews>,
     pub(crate) input_check: InputCheck,
     /// How many statements the leader has said are committed, those of earlier drivers included.
@@ -130,8 +117,6 @@ pub struct Session {
 struct Sent {
     watch: bool,
     awaited: Option<ValueId>,
-    awaited_save: StatementId,
-    reads_files: bool,
     count: bool,
     fail: bool,
 }
@@ -149,13 +134,7 @@ impl Session {
         let lags = logged.accepted < self.stream.accepted()
             || logged.committed < self.answered
             || logged.withheld_page.is_some_and(|page| self.withheld.has_forgotten(page));
-        // The workers may have saved those statements anew by now. Only a statement that followed the
-        // wait shows that an older log has the first checkpoint.
-        let may_lack_save = self.passed_wait.is_some_and(|(_, issued)| logged.accepted <= issued);
-        if logged.saved < self.saved.min(self.awaited_save) || (lags && may_lack_save) {
-            // No other driver could put this right, since the workers are running those kernels again.
-            self.fail(SAVE_UNDONE.into());
-        } else if lags {
+        if lags {
             self.close(End::Refused(Refusal::Invalid(format!(
                 "{UNDONE}, which lacks some of this driver's work; the job is kept, so run its \
                  driver again under the same name, unless it was submitted and so restarts by itself"
@@ -233,9 +212,6 @@ impl Session {
         if let Some(request) = self.replay.as_mut().and_then(Replay::poll) {
             return Some(request);
         }
-        if self.reads_files && first_time(&mut sent.reads_files) {
-            return Some(FromDriver::ReadsFiles);
-        }
         if let Some((first, mut batch)) = self.stream.next_batch() {
             batch.iter_mut().for_each(|statement| self.values.fill_in(statement.args_mut()));
             return Some(FromDriver::Issue(first, batch));
@@ -247,10 +223,6 @@ impl Session {
             && sent.awaited.replace(value) != Some(value)
         {
             return Some(FromDriver::Await { value });
-        }
-        if self.awaited_save > self.saved.max(sent.awaited_save) {
-            sent.awaited_save = self.awaited_save;
-            return Some(FromDriver::AwaitSave(self.awaited_save));
         }
         if self.is_counting && first_time(&mut sent.count) {
             return Some(FromDriver::AskTraffic);
@@ -346,24 +318,9 @@ impl Session {
         value
     }
 
-    /// Notes that the next statement may read files. No log will have it without knowing that.
-    pub fn announce_reader(&mut self) {
-        self.reads_files = true;
-    }
-
     /// How many statements this driver and those before it have issued.
     pub fn issued(&self) -> StatementId {
         self.stream.issued()
-    }
-
-    /// Notes that the first so many statements may use files that are about to change.
-    pub fn require_saved(&mut self, statements: StatementId) {
-        self.readers = self.readers.max(statements);
-    }
-
-    /// Whether it is known that so many statements will never be run again.
-    pub fn is_saved(&self, statements: StatementId) -> bool {
-        self.saved >= statements || self.has_job_finished || self.is_finished()
     }
 
     pub(crate) fn take_file_news(&mut self) -> Vec<FileNews> {
@@ -383,16 +340,6 @@ impl Session {
     /// The job's attempt, unless its workers are repeating committed statements.
     pub fn steady_attempt(&self) -> Option<Attempt> {
         self.steady_attempt
-    }
-
-    /// Whether no such statement will be run again, for a driver that blocks until that is so.
-    /// The leader is asked for a checkpoint.
-    pub fn await_save(&mut self) -> bool {
-        self.awaited_save = self.readers;
-        if self.saved >= self.readers && self.readers > self.passed_wait.unwrap_or_default().0 {
-            self.passed_wait = Some((self.readers, self.stream.issued()));
-        }
-        self.is_saved(self.awaited_save)
     }
 
     /// How many statements are logged and not committed, so how much work the cluster has in hand.
@@ -594,7 +541,6 @@ impl Session {
             self.record.on_committed(statement, &self.values);
         });
         self.on_pages_stored(progress.withheld_page);
-        self.saved = self.saved.max(progress.saved);
         if !progress.holds_script {
             self.input_check = InputCheck::default();
         }

@@ -319,8 +319,6 @@ fn a_driver_goes_on_only_with_a_log_that_has_all_that_it_was_told() {
     let [one, two, three, four] = [1, 2, 3, 4].map(StatementId);
     let reconnect = |logged| {
         let mut session = opened(2);
-        session.require_saved(session.issued());
-        session.await_save();
         session.fetch(all());
         session.on_message(part(2, vec![piece(0, "a")], true));
         (0..2).for_each(|_| session.issue(block()));
@@ -348,43 +346,5 @@ fn a_driver_goes_on_only_with_a_log_that_has_all_that_it_was_told() {
         assert!(
             matches!(reconnect(logged), (None, Some(End::Refused(why))) if why.to_string().contains(UNDONE))
         );
-    }
-    let unsaved = reconnect(Logged { saved: one, ..same });
-    assert_eq!(unsaved, (Some(FromDriver::Fail(SAVE_UNDONE.into())), None));
-}
-
-#[test]
-fn a_checkpoint_that_an_older_log_may_have_saved_anew_is_not_trusted() {
-    let [two, three, four] = [2, 3, 4].map(StatementId);
-    let reconnect = |accepted| {
-        let mut session = opened(2);
-        session.require_saved(session.issued());
-        let told = Progress { accepted: two, committed: two, saved: two, ..Progress::default() };
-        session.on_message(ToDriver::Progress(told.clone()));
-        for _ in 0..2 {
-            assert!(session.await_save());
-            session.issue(block());
-        }
-        session.on_message(ToDriver::Progress(Progress { accepted: four, ..told }));
-        session.on_closed();
-        session.check_log(Logged { accepted, committed: two, saved: two, withheld_page: None });
-        session.on_opened(Arc::default());
-        (sent(&mut session).pop(), session.end().is_some())
-    };
-    assert_eq!(reconnect(two), (Some(FromDriver::Fail(SAVE_UNDONE.into())), false));
-    assert_eq!(reconnect(three), (None, true));
-    assert!(matches!(reconnect(four), (Some(FromDriver::Watch(_)), false)));
-}
-
-#[test]
-fn every_connection_hears_that_kernels_read_files_before_it_gets_them() {
-    let mut session = opened(0);
-    session.announce_reader();
-    session.issue(block());
-    for _ in 0..2 {
-        let sent = sent(&mut session);
-        assert!(matches!(sent[..], [.., FromDriver::ReadsFiles, FromDriver::Issue(..)]));
-        session.on_closed();
-        session.on_opened(Arc::default());
     }
 }
