@@ -27,6 +27,9 @@ const MEMORY_LIMIT: usize = 512 << 20;
 /// So many partitions that a core takes several of their tasks at a time.
 const CROWD: u32 = 1200;
 
+const OVERFLOW: &str = "segmentation fault\nThat is a stack overflow. Raise `ulimit -s` where the nodes \
+    are started, or allocate large arrays.";
+
 const DEATHS: [(&str, fn(), &str); 8] = [
     ("kill", || kill_self(Signal::KILL), "it sent itself signal 9"),
     ("raise", raise, "it sent itself signal 9"),
@@ -35,7 +38,7 @@ const DEATHS: [(&str, fn(), &str); 8] = [
     ("segfault", segfault, "segmentation fault"),
     ("abort", || std::process::abort(), "aborted"),
     ("exit", || std::process::exit(0), "exit code 0"),
-    ("overflow", || recurse(0), "segmentation fault"),
+    ("overflow", || recurse(0), OVERFLOW),
 ];
 
 fn main() -> ExitCode {
