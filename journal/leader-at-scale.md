@@ -59,6 +59,7 @@ Readers on one worker still have a copy each, and admission does not count halos
 
 - **The start** is one entry of the log, in which every controller lays out all partitions. Two thirds of it is that search. It would have to be planned on another thread and logged.
 - **A rollback** builds every partition's routes in one entry. They would have to be built as each rank is admitted.
-- **A large drain** looks again at every pack of the drained machines at each heartbeat, and `Manifest::is_writing_to` scans all shards for each of them. Draining 360 of 3,600 machines cost 8.3 s before and 4.6 s after, but 1,200 of 12,000 cost 41 s, with a turn of 3.6 s.
+- **A large drain** looks again at every pack of the drained machines at each heartbeat. Draining 360 of 3,600 machines cost 8.3 s before and 4.6 s after, but 1,200 of 12,000 cost 41 s, with a turn of 3.6 s.
+  Half of that was a scan of the pending save's holders for each drained machine, which is now a set. The next run also cost 41 s, with a turn of 2.1 s, but other work had landed, and it lasted through a whole save, which alone costs 26 s.
 - **Names.** Maps are keyed by machines' names, which are strings on the heap. Comparing them was 27% of the first profile. An inline string would change a stored type's listing, and was not measured. Hashing only the set of drained machines gained nothing in that large drain (40.1 s against 39.8).
 - **The test of growth** counts allocated bytes and messages, so it misses a scan that allocates nothing.

@@ -93,6 +93,9 @@ pub(crate) struct Sharding {
     /// The other fields of each bundle, however it was divided.
     #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
     bundled: BTreeMap<FieldId, Vec<FieldId>>,
+    /// All the machines in `holders`, since a drain asks about each of its own at every heartbeat.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    recipients: BTreeSet<MachineName>,
 }
 
 impl Sharding {
@@ -179,8 +182,7 @@ impl Manifest {
 
     /// Whether the pending checkpoint is being written to this machine.
     pub fn is_writing_to(&self, machine: &MachineName) -> bool {
-        self.pending()
-            .is_some_and(|id| self.cuts[&id].holders.iter().flatten().any(|it| it == machine))
+        self.pending().is_some_and(|id| self.cuts[&id].recipients.contains(machine))
     }
 
     pub(crate) fn is_in_pieces(&self) -> bool {
@@ -286,7 +288,10 @@ impl Manifest {
         let mut ways = by_count.values().map(|all| all.iter().map(|it| it[0]).collect()).zip(cuts);
         let first = ways.next().unwrap_or_default().1;
         self.pending = Some((checkpoint, bundled.keys().copied().collect()));
-        self.cuts.insert(checkpoint, Sharding { others: ways.collect(), bundled, ..first });
+        let mut recipients = BTreeSet::new();
+        recipients.extend(first.holders.iter().flatten().cloned());
+        let others = ways.collect();
+        self.cuts.insert(checkpoint, Sharding { others, bundled, recipients, ..first });
         (checkpoint, writes)
     }
 
