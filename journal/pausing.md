@@ -64,7 +64,7 @@ In a model where all stores stall for 20 s, the router began at most 5 more tran
 So the bytes are not the cause, and the loss did not show at this size. The number of open transfers has not been tried, since that needs a quiet disk.
 
 **Four equal links.** Both designs send 2.04 to 2.08 times the state. But stripes load every link alike, while with pieces the busiest sent or received 2.26 to 2.5 times, which is the missing fifth.
-With 60 MiB a machine, one piece is 0.2 of that. A store that is ahead by a moment passes a piece on, and its machine then has one more to send.
+With 60 MiB a machine, one piece is 0.2 of that. A store that is ahead by a moment passes a piece on, and its machine then has one more to send. A margin for that has not been tried, so this is not mended.
 
 Something worse showed when the first save was ordered before the workers had reported their state. It went as one piece, whose local copy was done long before the others. The leader repaired those, and passed over a holder for two minutes, so later saves had three links to go to and took a quarter longer.
 A save is now cut by the declared sizes too. It also no longer times out while its bytes arrive.
@@ -74,3 +74,4 @@ A save is now cut by the declared sizes too. It also no longer times out while i
 - **The wait for the order was part of a save's time.** A job with long steps then paused for saves that took no time, and lost the overlap of its blocks. The simulator found it, in a job that no longer finished in time. A save is now timed from when the last worker reaches its order.
 - **Any measured cost could justify a trial.** A job whose saves cost 2% then tried pauses for no gain.
 - **A margin of 30% seemed enough.** With short saves, the interval grew from 50 s to 54, and so did the stalls after a failure. The margin is now a twelfth of the cap, if that is between 0.3 and 1.5 saves.
+- **A new leader could count unsaved work from the start of the attempt, if that was later than the checkpoint.** That time may come from an earlier leader whose clock was far ahead, and it then hid all the time since the checkpoint. The simulator found a job 167 ms beyond its cap. Only the saved checkpoint's own times count now.

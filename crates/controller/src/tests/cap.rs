@@ -257,6 +257,31 @@ fn check_slowdown_before_a_failover(clock_lag_ms: fn(u64) -> u64) {
     assert_eq!(world.job("job").iteration, before, "twice the cap was committed, and not saved");
 }
 
+#[test]
+fn a_slowdown_counts_though_the_job_was_started_by_a_leader_whose_clock_was_ahead() {
+    let mut world = World::new(3);
+    world.run(20 * CAP_MS);
+    run_a_block_a_tick(&mut world);
+    let spec = JobSpec { checkpoint_every_ms: None, work_lost_max_ms: Some(CAP_MS), ..spec("job") };
+    let mut driver = Driver::open(&mut world, spec, 6);
+    driver.run(&mut world, 200);
+    world.clock_lag_ms = world.now_ms;
+    world.fail_over();
+    driver.connect(&mut world);
+    driver.run(&mut world, 200);
+    world.run(2 * CAP_MS);
+    let before = world.job("job").iteration;
+    assert_eq!(world.job("job").checkpoint, Some(before));
+    world.machines[1].unsynced = Some(Vec::new());
+    world.machines[0].worker.is_stuck = true;
+    driver.iterate(&mut world, 2);
+    world.run(2 * CAP_MS);
+    world.fail_over();
+    world.machines[0].worker.is_stuck = false;
+    world.run(CAP_MS / 4);
+    assert_eq!(world.job("job").iteration, before, "twice the cap was committed, and not saved");
+}
+
 fn steps_of_a_new_kind() -> Vec<Statement> {
     let mut steps: Vec<_> = (5000..6000).map(fixtures::iteration).collect();
     for step in &mut steps {
