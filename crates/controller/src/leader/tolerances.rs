@@ -22,6 +22,10 @@ pub(super) struct Tolerances {
     /// The part of such a gap that may be ordinary delay: 0.4 s.
     pub gap_allowance_ms: u64,
 
+    /// A worker looks for stalled links this often, and reckons their share of windows of this length: 0.2 s and 12 s.
+    pub heartbeat_ms: u64,
+    pub link_window_ms: u64,
+
     /// How long a rollback is held against a machine: 5 min.
     pub incident_memory_ms: u64,
     /// The length of a quarantine for a fault that cannot be tested for: 2 min.
@@ -55,6 +59,8 @@ impl Tolerances {
             exchange_stall_ms: 40 * failure / 3,
             gap_min_ms: 4 * heartbeat,
             gap_allowance_ms: 2 * heartbeat,
+            heartbeat_ms: heartbeat.max(1),
+            link_window_ms: 4 * failure,
             incident_memory_ms: 100 * failure,
             quarantine_ms: 40 * failure,
             link_batch_ms: (failure / 2).max(1500),

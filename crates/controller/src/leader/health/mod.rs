@@ -61,6 +61,8 @@ pub(super) struct Health {
     /// When the first machine last said that its link to the second keeps stalling, and for what
     /// share of the time.
     stalling_links: BTreeMap<(MachineName, MachineName), (u64, f64)>,
+    /// For each pair of machines, the recent heartbeats in which either said so.
+    stalled_beats: BTreeMap<[MachineName; 2], BTreeSet<u64>>,
     /// The tests of the two ends of one such link, while they last.
     comparison: Option<comparison::Comparison>,
     /// What each running job has lost to a stutter that goes on.

@@ -13,6 +13,7 @@ use super::links::BrokenLinks;
 use super::quarantine::{STUTTER_MARGIN, cost_of_replacing, kept_out_by_one};
 use super::{Health, Review};
 use crate::leader::Output;
+use crate::leader::tolerances::Tolerances;
 use crate::state::{Op, Quarantine, QuarantineEnd};
 
 impl Health {
@@ -25,7 +26,15 @@ impl Health {
         now_ms: u64,
     ) {
         if from != to {
-            let share = f64::from(percent) / 100.0;
+            // An end sees a stall only while it has something to deliver, and the two may take turns.
+            let Tolerances { heartbeat_ms, link_window_ms, .. } = self.tolerances;
+            let (beat, window) = (now_ms / heartbeat_ms, link_window_ms / heartbeat_ms);
+            self.stalled_beats.retain(|_, beats| beats.last().is_some_and(|it| it + window > beat));
+            let ends = [from.min(to).clone(), from.max(to).clone()];
+            let beats = self.stalled_beats.entry(ends).or_default();
+            beats.retain(|it| it + window > beat);
+            beats.insert(beat);
+            let share = (f64::from(percent) / 100.0).max(beats.len() as f64 / window as f64);
             self.stalling_links.insert((from.clone(), to.clone()), (now_ms, share));
             self.comparison.iter_mut().for_each(|it| it.on_link_stalls(from, to, share));
         }
