@@ -30,6 +30,7 @@ use stencil_protocol::{JobId, MachineName, Timeouts};
 
 pub(super) use self::incidents::MachineActions;
 use self::machine::MachineRecord;
+pub(super) use self::machine::STUTTER_WINDOWS;
 pub(super) use self::round_trips::DISTANT_MS;
 use super::tolerances::Tolerances;
 use super::{Clock, Proposal, Registry};
