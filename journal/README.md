@@ -57,6 +57,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [balancer.md](balancer.md): the first balancer; direct trades with the idlest workers beat diffusion and recutting a curve.
 - [live-moves.md](live-moves.md): partitions stop while they move. Copying them as they ran, swapping slow machines for spares, and sharing a tile among cores were built, lost and were removed.
 - [wary-balancer.md](wary-balancer.md): on noisy machines, wait out slow spells, price borders, and undo a patch that does harm.
+- [leaving-sick-machines.md](leaving-sick-machines.md): a sick machine gets no work at all, and the first choice gives most of the gain; joins by cost, and drifting loads.
 - [long-partitions.md](long-partitions.md): an even load left cores idle; spread costly partitions, and run them first.
 - [bounded-moves.md](bounded-moves.md): credits in bytes bound a patch's memory with no deadlock; the allocator keeps more than the budget does.
 - [placing-by-cost.md](placing-by-cost.md): a large job starts again with one costly and one cheap region for each machine; when scattering wins; stragglers; the price of a patch.

@@ -59,7 +59,7 @@ The plans that were refused had loads of 40 to 46 ms on their busiest ranks, whe
 - Workers report the length of a pause after it, and the commit that ends it closes a window before that. One step of about 80 ms was measured as 31.
 - Waits caused cannot be the only sign. On sound machines they gather at the longest tasks or the root of the tree, so they need stolen time or a long round trip to bear them out.
 - For iterations of many seconds we tried taking the gain to be in proportion to the busiest rank's relief. In the simulator's seed 187809420 it forecast 20%, and the iteration went from 48 s to 51. We took it out.
-  That seed's job needs 1,198 s of the 1,200 that the simulator allows, so any small change to the system can fail it.
+  That seed's job then needed 1,198 s of the 1,200 that the simulator allows. It plays differently after any change, and remains open.
 
 ## Joins, drift and late plans
 
@@ -72,6 +72,13 @@ The plans that were refused had loads of 40 to 46 ms on their busiest ranks, whe
 | A planner that takes 10.5 s: the step | 45 ms | 21.4 ms | Only the sampling times out |
 
 The planner also keeps its ranks in ordered sets, where it scanned them all for each move.
+
+## Two margins of the other detectors
+
+Two fault tests began to fail when the order of some messages changed.
+
+- A link was down for 67% of the time, but its ends took turns in having something to deliver, so each reported 31%. The leader now counts the heartbeats in which either end reports a stall.
+- A stuttering machine needed 16 s for a grant, and the job gave up on it after 12 s. That bound leaves 18 s for finding the stutter, so a stall that began later may now use them too.
 
 ## What is left
 
