@@ -58,8 +58,9 @@ The plans that were refused had loads of 40 to 46 ms on their busiest ranks, whe
 - The hazard at first counted only sickness above the median. A bad minute for all machines then looked like a wrong forecast.
 - Workers report the length of a pause after it, and the commit that ends it closes a window before that. One step of about 80 ms was measured as 31.
 - Waits caused cannot be the only sign. On sound machines they gather at the longest tasks or the root of the tree, so they need stolen time or a long round trip to bear them out.
-- For iterations of many seconds we tried taking the gain to be in proportion to the busiest rank's relief. In the simulator's seed 187809420 it forecast 20%, and the iteration went from 48 s to 51. We took it out.
-  That seed's job then needed 1,198 s of the 1,200 that the simulator allows. It plays differently after any change, and remains open.
+- In the simulator's seed 187809420, iterations of 68 s stayed on machines that were two and four times as slow. The job mostly waited, so a move was forecast to gain 1%.
+  The gain of an iteration over 2 s is now in proportion to the busiest rank's relief, if the ranks' cheapest tiles differ twofold. The iteration fell to 41 s.
+  We first tried that with no condition on the tiles. In an earlier course of that seed, on equal machines, it forecast 20%, and the iteration went from 48 s to 51.
 
 ## Joins, drift and late plans
 

@@ -27,6 +27,11 @@ const LONGEST_MAX: f64 = 1.1;
 /// The time that a partition is taken to need on a rank that is to be emptied.
 const UNUSABLE_MS: f64 = 1e9;
 
+/// Neither stalls nor the network explain the waits in an iteration that takes this long, and this many
+/// times as long as its round trips.
+const LONG_ITERATION_MS: f64 = 2000.0;
+const LONG_ITERATION_LATENCIES: f64 = 100.0;
+
 /// A rank comes near being a straggler at this share of the slowness that makes one.
 const SUSPECT_SHARE: f64 = 0.7;
 
@@ -225,6 +230,17 @@ impl Model {
             slowness > limit || (slowness > SUSPECT_SHARE * limit && has_jumped(rank))
         };
         (0..self.ranks.len()).filter(is_straggler).collect()
+    }
+
+    /// Whether machines differ greatly in speed, and an iteration is too long for the network to explain
+    /// its waits. Those are then for the slow machines' tasks, and shrink with their load.
+    pub fn waits_for_slow_tasks(&self, iteration_ms: f64) -> bool {
+        // With a few rough tiles, slowness is not estimated. Each rank's cheapest tile still shows it.
+        let shares = || self.tiles.chunk_by(|a, b| a.home == b.home);
+        let cheapest = || shares().filter_map(|share| Some(share.last()?.time_ms));
+        let fastest = cheapest().fold(f64::MAX, f64::min);
+        cheapest().any(|it| it > speed::STRAGGLER_SLOWNESS * fastest)
+            && iteration_ms > LONG_ITERATION_MS.max(LONG_ITERATION_LATENCIES * self.latency_ms)
     }
 
     /// Whether `rank` has the memory for `load`, and may be given it.

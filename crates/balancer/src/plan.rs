@@ -108,6 +108,8 @@ pub(crate) struct Plan {
     pub transfer_bytes: f64,
     /// The same for receiving alone. It is all that a patch costs directly after a paused checkpoint.
     pub received_bytes: f64,
+    /// See [`Model::waits_for_slow_tasks`].
+    pub shortens_waits: bool,
 }
 
 impl Planner {
@@ -231,6 +233,16 @@ impl Planner {
         let most =
             |way: usize| by_rank.iter().chain(&by_machine).map(|it| it[way]).fold(0.0, f64::max);
         let (transfer_bytes, after_ms) = (most(0).max(most(1)), draft.peak_ms());
-        Plan { patch, reversal, kind, before_ms, after_ms, transfer_bytes, received_bytes: most(1) }
+        let shortens_waits = model.waits_for_slow_tasks(self.sample.window.iteration_ms());
+        Plan {
+            patch,
+            reversal,
+            kind,
+            before_ms,
+            after_ms,
+            transfer_bytes,
+            received_bytes: most(1),
+            shortens_waits,
+        }
     }
 }

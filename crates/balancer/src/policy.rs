@@ -472,7 +472,11 @@ impl Balancer {
             Some(it) => {
                 (window.iteration_ms() - it.forecast_ms.max(plan.after_ms)) / window.period_ms()
             }
-            None => span.gain(plan.before_ms, plan.after_ms * (1.0 + noise)),
+            None => {
+                let before_ms =
+                    if plan.shortens_waits { window.iteration_ms() } else { plan.before_ms };
+                span.gain(before_ms, before_ms * plan.after_ms / plan.before_ms * (1.0 + noise))
+            }
         };
         let bytes = if now.is_paused { plan.received_bytes } else { plan.transfer_bytes };
         let stall = match (plan.kind, self.transfers.stall(bytes, window, now)) {

@@ -20,7 +20,7 @@ const ERROR_TILES: f64 = 20.0;
 const ERROR_GROWTH_MAX: f64 = 2.0;
 const SOLVER_SWEEPS: usize = 40;
 /// A rank is a *straggler* if it is this many times as slow as the median rank.
-const STRAGGLER_SLOWNESS: f64 = 2.0;
+pub(crate) const STRAGGLER_SLOWNESS: f64 = 2.0;
 
 /// A partition as it was measured. Tiles and ranks are known by their indices.
 pub(crate) struct Tile {
