@@ -43,7 +43,8 @@ impl Transfers {
     ) {
         let (access, timeouts) = (self.access.clone(), self.timeouts);
         // The controller orders a checkpoint only when the one before is saved or given up.
-        self.cancel(false);
+        // A read goes on: a move may be waiting for it.
+        self.save.take().iter().for_each(AbortHandle::abort);
         let save = self.runtime.spawn(async move {
             let outcome = write_shard(&access, timeouts, job, &write, data).await;
             outcome.unwrap_or_else(|error| on_failure(error.to_string()))
@@ -73,5 +74,32 @@ impl Transfers {
         if let Some(save) = self.save.take().filter(|_| !keep_saving) {
             save.abort();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::sync::mpsc;
+
+    use stencil_model::{FieldId, PartitionId};
+    use stencil_protocol::{CheckpointId, PackId, ShardId};
+
+    use super::*;
+
+    #[test]
+    fn a_read_for_a_move_ends_although_a_save_begins_meanwhile() {
+        let (access, _) = Access::generate().unwrap();
+        let mut transfers = Transfers::new(access, Timeouts::default(), 1).unwrap();
+        let (job, checkpoint) = (JobId(0), CheckpointId(1));
+        let pack = PackId { job, checkpoint, shard: ShardId(0), field: FieldId(0) };
+        let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (partitions, holders) = (vec![PartitionId(0)], vec![silent.local_addr().unwrap()]);
+        let read = PackRead { pack, partitions, holders, is_first_own: false };
+        let (tell, outcome) = mpsc::channel();
+        transfers.restore(vec![read], move |read| tell.send(read.err()).unwrap());
+        transfers.save(job, ShardWrite::default(), Vec::new(), drop);
+        drop(silent);
+        assert_eq!(outcome.recv(), Ok(Some(pack)));
     }
 }
