@@ -76,6 +76,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [roll-call.md](roll-call.md): a destroyed machine stays connected for 3 s, so holders must answer before a checkpoint is called saved.
 - [inherited-copies.md](inherited-copies.md): copies of unchanged fields are read again before a checkpoint is called saved.
 - [dead-fields.md](dead-fields.md): leaving scratch fields and outputs out of checkpoints, without betting on statements that could be taken back.
+- [pausing.md](pausing.md): a pause for a save is logged state, chosen from measurements that expire. Beside the job, a send buffer replaced the throttle's clock.
 - [lost-work-cap.md](lost-work-cap.md): the cap is kept by holding back commits, which the late checkpoint then makes.
 - [drained-copies.md](drained-copies.md): copies on machines that are being drained do not count towards a save.
 - [falling-back.md](falling-back.md): when a job whose provisional checkpoint is lost can go back to the saved one.
