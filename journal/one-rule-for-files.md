@@ -63,3 +63,4 @@ can differ in a replay, which undoing got right. And a woken task can add to a l
 - A rename counted as a read at first. That refused every script which moves old results aside as it starts, and every rotating logger.
 - What a script read between two jobs bound the second. That refused a sweep whose jobs write the same name, and only after its first job had run.
 - Tasks could remove files, with a note that showed a replay an empty one. A cluster that was put back from a copy lacked the note, so removal is now refused.
+- A name was hidden only from tasks at or before the place of its maker. An audit found that a retry can issue that launch again at a later place, so an undone task's names are now hidden until it has run again.

@@ -201,3 +201,27 @@ def kernel(u, step):
 """
     text = script("job.launch(kernel, write(u), step)", before)
     assert survive(drive, cluster, tmp_path, "run", text) == "104"
+
+
+def test_so_does_a_retried_one_whose_launch_comes_later(
+    drive: Drive,  # noqa: F811
+    cluster: Cluster,
+    tmp_path: Path,
+) -> None:
+    before = """
+def kernel(step):
+    open(f"made{step}", "x").close()
+def fail(step):
+    assert step != 2 or os.path.exists(".stencil-mended")
+"""
+    body = """if step == 2 and not is_mended:
+        subprocess.run([sys.executable, "-m", "stencil", "export", job.name, ".stencil-export"])
+    step == 2 and is_mended and u.fetch()
+    for loop in job.repeat(1):
+        job.launch(kernel, step), job.launch(fail, step)
+        loop.until(u.max() >= 0)"""
+    drive("run", script(body, before), code=1)
+    assert (tmp_path / "made2").exists()
+    (tmp_path / ".stencil-mended").touch()
+    cluster.run("retry", tmp_path.name)
+    assert drive("run", script(body, before), "mended")[0] == "0"

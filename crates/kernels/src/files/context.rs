@@ -190,7 +190,8 @@ impl Context {
             return Ok(());
         };
         let first_job = self.job.exported_results.lock().first_job.unwrap_or(job);
-        note.save(&[first_job, job, self.place()[0], self.place()[1], partition.0.into()])
+        let [block, launch, attempt] = self.place();
+        note.save(&[first_job, job, block, launch, attempt, partition.0.into()])
     }
 
     /// Takes that back for a name that the task has removed again.
@@ -200,7 +201,7 @@ impl Context {
 
     /// Whether an earlier run of this task, or of a later one, has made `path`.
     pub fn is_made_later(&self, path: &Path) -> bool {
-        let Some(([first_job, job, block, launch, by], (Some(lineage), partition))) =
+        let Some(([first_job, job, block, launch, attempt, by], (Some(lineage), partition))) =
             self.making(path).and_then(|it| it.get()).zip(self.task)
         else {
             return false;
@@ -208,7 +209,9 @@ impl Context {
         if job == lineage.job {
             // Another partition may have made a folder that this one has used already.
             let is_shared = by != u64::from(partition.0) && is_folder(path);
-            return [block, launch][..] >= self.place()[..2] && !is_shared;
+            // After a retry, what was not committed may be issued again at a later place.
+            let is_undone = attempt != self.place()[2] && block >= self.job.committed.load(Relaxed);
+            return (is_undone || [block, launch][..] >= self.place()[..2]) && !is_shared;
         }
         // The exported job, or another resume of it, has made the file after the export.
         let results = self.job.exported_results.lock();

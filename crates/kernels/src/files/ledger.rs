@@ -291,12 +291,18 @@ impl Ledger {
             }
             stores::hand_over_all(&place)?;
         }
-        // A run that was cut short may have left what this one has made and removed.
-        let is_gone = |(path, entry): &(&PathBuf, &Entry)| {
-            let is_inside = || due.iter().any(|it| path.starts_with(it));
-            entry.effect == Effect::Replaced && is_inside() && !is_there(&self.place(path))
-        };
-        let gone = Vec::from_iter(self.entries.iter().filter(is_gone).map(|it| it.0.clone()));
+        let mut gone = Vec::new();
+        for (path, entry) in self.entries.iter().filter(|it| it.1.effect > Effect::None) {
+            if path.parent().is_some_and(|above| due.iter().any(|it| above.starts_with(it))) {
+                match is_there(&self.place(path)) {
+                    // The note that an undone run has left would hide it.
+                    true if context.is_made_later(path) => context.before_making(path)?,
+                    // A run that was cut short may have left what this one has made and removed.
+                    false if entry.effect == Effect::Replaced => gone.push(path.clone()),
+                    _ => {}
+                }
+            }
+        }
         self.drafts.publish(&due, context)?;
         Ok(gone.iter().try_for_each(|it| stores::remove(it))?)
     }
