@@ -128,9 +128,9 @@ def test_the_thread_that_starts_with_a_job_cannot_take_ctrl_c(cluster):
 def test_a_cancelled_job_frees_cores_that_python_kernels_were_stuck_on(
     script, own_cluster, tmp_path
 ):
-    stuck = script(f"job.launch(lambda: (open('{tmp_path}/stuck', 'w'), time.sleep(1000)))")
+    stuck = script(f"job.launch(lambda: (open('{tmp_path}/.stencil-go', 'w'), time.sleep(1000)))")
     process = start("run", stuck, "--cluster", own_cluster.folder)
-    wait_for((tmp_path / "stuck").exists)
+    wait_for((tmp_path / ".stencil-go").exists)
     process.send_signal(signal.SIGINT)
     finish(process, 130)
     own_cluster.run("run", script("job.graph(40)", "job.launch(lambda: None)"))
@@ -184,16 +184,16 @@ def test_submit_refuses_two_files_that_would_land_in_one_place(script, cluster, 
 
 @pytest.mark.parametrize("end", ["cancel", "kill", "kill its process"])
 def test_a_program_that_a_kernel_waits_for_ends_with_its_task(script, own_cluster, tmp_path, end):
-    # A rollback undoes what tasks have done to any other name.
+    # A file with any other name appears only when its task ends.
     once = f"cd {tmp_path}; mkdir .stencil-once"
-    command = f"{once} && echo $$ >new && mv new pid && exec sleep 300"
+    command = f"{once} && echo $$ >.stencil-new && mv .stencil-new .stencil-pid && exec sleep 300"
     process = start(
         "run",
         script(f"job.launch(lambda: __import__('os').system({command!r}) and None)"),
         *("--cluster", own_cluster.folder),
     )
-    wait_for((tmp_path / "pid").exists)
-    program = int((tmp_path / "pid").read_text())
+    wait_for((tmp_path / ".stencil-pid").exists)
+    program = int((tmp_path / ".stencil-pid").read_text())
     try:
         if end == "cancel":
             process.send_signal(signal.SIGINT)
