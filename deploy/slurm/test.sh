@@ -416,7 +416,7 @@ test_a_recovery_that_finds_no_work_removes_nothing() {
 
 # It notes each opening of a job in the file `opened`, and is killed or hangs where its argument says.
 write_mortal() {
-    rm -f opened lingering analysing
+    rm -f opened .stencil-lingering analysing
     cat >mortal.py <<'EOF'
 import os, sys, time, stencil
 
@@ -427,7 +427,7 @@ if not is_first and when == "finishing":
 
 def linger(is_last):
     if is_last:
-        open("lingering", "w").close()
+        open(".stencil-lingering", "w").close()
     while is_last and when == "finishing" and not os.path.exists(".stencil-go"):
         time.sleep(0.1)
 
@@ -437,7 +437,7 @@ with stencil.Job() as job:
     # A driver waits for the first launch of a kernel, so it can only finish ahead of a later one.
     job.launch(linger, False)
     if is_first and when == "finishing":
-        os.system(f"(until test -e lingering; do sleep 0.1; done; sleep 3; kill -9 {os.getpid()}) &")
+        os.system(f"(until test -e .stencil-lingering; do sleep 0.1; done; sleep 3; kill -9 {os.getpid()}) &")
     job.launch(linger, True)
     if is_first and when == "running":
         os.kill(os.getpid(), 9)

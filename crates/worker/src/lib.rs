@@ -9,6 +9,6 @@ mod stall_meter;
 
 #[cfg(any(test, fuzzing))]
 pub use engine::fuzzing;
-pub use engine::{Action, Core, Engine, Restored, ShardData, TaskKind};
+pub use engine::{Action, Core, Engine, PacksRead, ShardData, TaskKind};
 pub use runtime::{Config, StartError, TaskObserver, serve};
 pub use stall_meter::StallMeter;

@@ -55,7 +55,7 @@ use self::waiting_room::WaitingRoom;
 pub type ShardData = Vec<(FieldId, Vec<(PartitionId, Arc<Buffer>)>)>;
 
 /// The fields that were read from a checkpoint, or else a pack that could not be read.
-pub type Restored = Result<Vec<SavedField>, PackId>;
+pub type PacksRead = Result<Vec<SavedField>, PackId>;
 
 /// What the engine needs done. Actions of one kind must be carried out in order.
 #[derive(Debug)]
@@ -249,7 +249,7 @@ impl Engine {
     }
 
     /// Takes the outcome of an [`Action::Restore`].
-    pub fn on_restored(&mut self, assignment: Assignment, read: Restored) {
+    pub fn on_restored(&mut self, assignment: Assignment, read: PacksRead) {
         self.in_assignment(assignment, |run| run.on_restored(read));
     }
 

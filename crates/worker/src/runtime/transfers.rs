@@ -7,7 +7,7 @@ use stencil_protocol::{JobId, Timeouts};
 use tokio::runtime::{Builder, Handle};
 use tokio::task::AbortHandle;
 
-use crate::{Restored, ShardData};
+use crate::{PacksRead, ShardData};
 
 const THREADS_MAX: usize = 4;
 
@@ -52,7 +52,7 @@ impl Transfers {
         self.save = Some(save.abort_handle());
     }
 
-    pub fn restore(&mut self, reads: Vec<PackRead>, then: impl FnOnce(Restored) + Send + 'static) {
+    pub fn restore(&mut self, reads: Vec<PackRead>, then: impl FnOnce(PacksRead) + Send + 'static) {
         let (access, timeouts) = (self.access.clone(), self.timeouts);
         let restore = async move { then(read_packs(&access, timeouts, &reads).await) };
         self.restore = Some(self.runtime.spawn(restore).abort_handle());

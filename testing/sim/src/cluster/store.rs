@@ -19,7 +19,7 @@ pub(super) type Wanted = Rc<()>;
 type Done<T> = Box<dyn FnOnce(&mut World, Option<T>)>;
 /// Taken by whichever comes first: the store's answer, or the timeout.
 type Answer<T> = Rc<Cell<Option<Done<T>>>>;
-type Restored = Vec<SavedField>;
+type PacksRead = Vec<SavedField>;
 
 impl World {
     pub(super) fn restore_packs(
@@ -29,7 +29,7 @@ impl World {
         reads: Vec<PackRead>,
     ) -> Wanted {
         let wanted = Wanted::default();
-        let so_far = Rc::new(RefCell::new(Some((reads.len(), Restored::new()))));
+        let so_far = Rc::new(RefCell::new(Some((reads.len(), PacksRead::new()))));
         for PackRead { pack, partitions, holders, .. } in reads {
             let (so_far, wanted) = (so_far.clone(), Rc::downgrade(&wanted));
             let done = move |world: &mut Self, bytes: Option<Vec<u8>>| {

@@ -54,7 +54,7 @@ use super::pool::Pool;
 use super::tape::{Cursor, Fetch, Mark, Stamp, Tape, TapeStep, Work};
 use super::transfer::{Budget, Transfers};
 use super::values::Values;
-use super::{Action, Restored};
+use super::{Action, PacksRead};
 
 /// How often the tape may be refilled in one call. A loop with no task here needs no core, so
 /// nothing else would let a cancellation in.
@@ -269,7 +269,7 @@ impl Run {
         }
     }
 
-    pub fn on_restored(&mut self, read: Restored) {
+    pub fn on_restored(&mut self, read: PacksRead) {
         match read {
             // A run that has its share reads only for moves, whose old owners still have everything.
             read if self.restored.is_some() => self.on_loaded(read.unwrap_or_default()),
