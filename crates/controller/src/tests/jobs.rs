@@ -234,6 +234,20 @@ fn an_update_is_confirmed_only_once_logged_and_is_applied_once() {
 }
 
 #[test]
+fn an_update_outlasts_what_a_driver_asks_for_later() {
+    for (workers, priority, wanted) in [(Some(None), None, (3, 5)), (None, Some(0), (2, 0))] {
+        let mut world = World::new(3);
+        let program = node::Driver { files: Vec::new(), command: vec!["driver".into()] };
+        world.order(|key| Request::Submit { key, spec: spec("job"), driver: program }).unwrap();
+        assert_eq!(world.ask(update(9001, Update::Set { workers, priority })), Reply::Accepted);
+        let mut driver = Driver::open(&mut world, JobSpec { priority: 5, ..sized("job", 2) }, 6);
+        driver.run(&mut world, 3000);
+        let job = world.job("job");
+        assert_eq!((job.workers.len(), job.priority), wanted);
+    }
+}
+
+#[test]
 fn a_job_that_cannot_save_is_not_suspended() {
     let (mut world, mut driver) = running(2, |spec| spec.workers = Some(2));
     let Reply::Refused(refusal) = world.ask(update(9001, Update::Suspend)) else { panic!() };

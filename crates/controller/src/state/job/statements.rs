@@ -177,11 +177,12 @@ impl Job {
     pub fn open(&mut self, key: RetryKey, spec: JobSpec, cx: &mut Applying) {
         let is_submitted = spec.submission.is_some();
         if self.drivers.key.is_none() {
-            // A submitted job first hears from its driver here. What the submitter set stands.
+            // A submitted job first hears from its driver here. What a user has set stands.
             let asked = &self.spec;
+            let keeps_priority = asked.priority != 0 || self.drivers.is_priority_fixed;
             self.spec = JobSpec {
-                workers: asked.workers.or(spec.workers),
-                priority: if asked.priority == 0 { spec.priority } else { asked.priority },
+                workers: asked.workers.or(spec.workers.filter(|_| !self.drivers.are_workers_fixed)),
+                priority: if keeps_priority { asked.priority } else { spec.priority },
                 spares: asked.spares.max(spec.spares),
                 iterations: asked.iterations.or(spec.iterations),
                 checkpoint_every_ms: asked.checkpoint_every_ms.or(spec.checkpoint_every_ms),

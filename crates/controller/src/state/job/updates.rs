@@ -16,6 +16,7 @@ impl Job {
                 )));
             }
             Update::Set { workers, priority } => {
+                self.drivers.note_update(workers.is_some(), priority.is_some());
                 self.spec.workers = workers.unwrap_or(self.spec.workers);
                 self.spec.priority = priority.unwrap_or(self.spec.priority);
                 workers.flatten().inspect(|&n| self.allocation.set_strength(n as usize));

@@ -38,6 +38,11 @@ pub(crate) struct Drivers {
     /// Whether the job has failed, and its user has been told.
     #[serde(default, deserialize_with = "stencil_formats::since::<4, _, _>")]
     pub is_failure_heard: bool,
+    /// Whether a user has updated the job's number of workers, and its priority. No driver replaces those.
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub are_workers_fixed: bool,
+    #[serde(default, deserialize_with = "stencil_formats::since::<6, _, _>")]
+    pub is_priority_fixed: bool,
 }
 
 impl Drivers {
@@ -80,6 +85,11 @@ impl Drivers {
         if self.submitted.is_some() {
             self.host = Some(machine);
         }
+    }
+
+    pub fn note_update(&mut self, sets_workers: bool, sets_priority: bool) {
+        self.are_workers_fixed |= sets_workers;
+        self.is_priority_fixed |= sets_priority;
     }
 
     pub fn allow_parking(&mut self) {
