@@ -24,7 +24,16 @@ const REPORT_SECONDS_MAX: u32 = 10;
 /// and is generous in any case, since Fortran puts whole arrays there. Only what is touched takes memory.
 pub fn stack_bytes() -> usize {
     let limit = rustix::process::getrlimit(rustix::process::Resource::Stack).current;
-    limit.map_or(1 << 30, |bytes| bytes.max(64 << 20) as usize)
+    stack_bytes_under(limit)
+}
+
+fn stack_bytes_under(limit: Option<u64>) -> usize {
+    // SAFETY: it only reads figures of the system's.
+    let [pages, page_bytes] =
+        [libc::_SC_PHYS_PAGES, libc::_SC_PAGESIZE].map(|it| unsafe { libc::sysconf(it) as u64 });
+    // A program's own stack grows on demand, but Linux refuses to map one that is larger than memory.
+    let most = pages.saturating_mul(page_bytes) / 2;
+    limit.unwrap_or(1 << 30).min(most).max(64 << 20) as usize
 }
 
 /// Whether a fault of the calling thread, which has such a stack, lies at that stack's end.
@@ -76,4 +85,16 @@ pub fn begin_report() {
     }
     // SAFETY: it takes no pointers. The alarm ends the process.
     unsafe { libc::alarm(REPORT_SECONDS_MAX) };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::stack_bytes_under;
+
+    #[test]
+    fn a_thread_starts_under_a_limit_that_is_larger_than_memory() {
+        let thread = std::thread::Builder::new().stack_size(stack_bytes_under(Some(1 << 50)));
+        thread.spawn(|| ()).unwrap().join().unwrap();
+        assert_eq!(stack_bytes_under(Some(128 << 20)), 128 << 20);
+    }
 }
