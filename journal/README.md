@@ -105,6 +105,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [scripts-to-their-end.md](scripts-to-their-end.md): a submitted command is run again after its job too, and a job with unstored answers is parked.
 - [waits.md](waits.md): which waits are bugs, and how four were fixed.
 - [sharing.md](sharing.md): jobs shrink for each other, and save before a suspension or a notice takes their workers.
+- [breaking-shared-clusters.md](breaking-shared-clusters.md): an independent test of sharing, the tree of grants and ghost zones found no wrong answer, and one lost request.
 - [notice.md](notice.md): SIGTERM drains a node, and a drain lifts the throttles.
 - [which-log.md](which-log.md): which log is the cluster's.
 - [fencing-drivers.md](fencing-drivers.md): fencing drivers.
