@@ -77,3 +77,8 @@ The job is no faster, and in two pairs of three it was 1-2% slower. Smaller gran
   on the same busy host (real). Loops that run on the workers avoid that.
 - If thousands of quick blocks are followed by slow ones, up to 4,096 of the slow ones are granted
   before that shows, and the next checkpoint waits behind them. A job with a cap on lost work [gets fewer](bugs/leader-15-capped-job-slows-down.md).
+
+## Later: a pause is no block's time
+
+The pace was measured across a pause for a save, so the blocks after one seemed to take seconds. The next pause is ordered when the granted blocks would fill the cap, and so it came at once.
+In the simulator, a job with a cap of 2 s and saves of 24 s then ran two iterations between saves, in place of 29. The first commit after a pause is now timed by the progress since that save.

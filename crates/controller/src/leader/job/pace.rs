@@ -108,6 +108,12 @@ impl Pacer {
             return before;
         }
         self.doubted = self.doubted.saturating_sub(u64::from(!self.samples.is_empty()));
+        // A pause for a save is no block's time. Slow blocks would call for the next pause at once.
+        if job.has_paused_for(job.checkpoints.manifest.saved()) || job.is_paused_for_save() {
+            let gap_us = self.samples.back().map_or(0, |last| now_us - last.0);
+            let paused_us = gap_us.saturating_sub(unsaved_ms.saturating_mul(1000));
+            self.samples.iter_mut().for_each(|sample| sample.0 += paused_us);
+        }
         self.samples.push_back((now_us, blocks));
         while self.samples.len() > SAMPLES_MIN && now_us - self.samples[1].0 >= SAMPLE_SPAN_US {
             self.samples.pop_front();
