@@ -22,6 +22,10 @@ use super::stores::{self, is_folder, store_of_marks};
 
 /// A task has looked for the path, and has not found it.
 pub const MISSED: &str = "missed";
+/// The latest task that has written in a folder.
+const FILLED: &str = "filled";
+/// A task has left the path open as a log.
+pub const HELD: &str = "held";
 const REMEMBERED_MAX: usize = 1 << 16;
 
 /// Waits for the leader to say whether a task's attempt is its job's current one. A yes was true at
@@ -176,6 +180,27 @@ impl Context {
     /// Whether a task of any attempt has left it as a log.
     pub fn has_been_log(&self, path: &Path) -> bool {
         self.store_of(path).is_some_and(|it| Note::new(&it, LOG, path).get::<3>().is_some())
+    }
+
+    /// Whether the task's first run has added to this log for good, and has closed it.
+    pub fn has_added(&self, path: &Path) -> bool {
+        let is_held = |store: PathBuf| Note::new(&store, HELD, path).get::<3>().is_some();
+        self.is_committed() && self.has_been_log(path) && !self.store_of(path).is_some_and(is_held)
+    }
+
+    /// Notes that the task has written in `folder`, which the script may then move away.
+    pub fn note_filling(&self, folder: &Path) {
+        if let Some(store) = self.store_of(folder).filter(|_| !self.is_committed()) {
+            let note = Note::new(&store, FILLED, folder);
+            // Without it a replay fails, but gives no wrong answer.
+            _ = stores::make_folder(&store, &store).and_then(|()| note.set(&self.place()));
+        }
+    }
+
+    /// Whether this is a replay, and the first run of this task or a later one wrote in `folder`.
+    pub fn was_filled(&self, folder: &Path) -> bool {
+        let last = || Note::new(&self.store_of(folder)?, FILLED, folder).get::<3>();
+        self.is_committed() && last().is_some_and(|it| self.place()[..2] <= it[..2])
     }
 
     /// The note that a task has made `path`. It outlasts the job, since that job's exports do.

@@ -1,7 +1,7 @@
 //! What one task has found at each path and done there, and the rule that it is held to: nothing is
 //! updated in place, a name that the job has read never changes, and a log is never read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -148,6 +148,13 @@ impl Ledger {
         if let Some(folder) = path.parent().filter(|it| context.is_made_later(it)) {
             self.meet(folder, context)?;
         }
+        // A replay gets a draft of a folder that the script has since taken away.
+        let is_taken =
+            |it: &&Path| context.was_filled(it) && !is_there(it) && !context.is_made_later(it);
+        let taken = path.ancestors().take(2).filter(is_taken);
+        if let Some(folder) = taken.last().filter(|it| self.drafts.place_of(it).is_none()) {
+            fs::create_dir(self.drafts.begin(folder, context)?)?;
+        }
         let has_draft = self.drafts.place_of(path).is_some();
         let hides = |it| self.entries.get(it).is_some_and(|it| it.is_hidden) && is_folder(it);
         let is_hidden = match has_draft {
@@ -249,6 +256,11 @@ impl Ledger {
             }
             Access::MakeFolder if is_first && is_own && !has_draft && !context.is_committed() => {
                 context.before_making(path)?;
+            }
+            Access::Append if is_first && !has_draft && context.has_added(path) => {
+                let place = self.drafts.begin(path, context)?;
+                is_there(path).then(|| fs::write(place, "")).transpose()?;
+                self.entries.entry(path.into()).and_modify(|it| it.is_hidden = true);
             }
             Access::Append if is_first && !entry.is_hidden => self.drafts.discard(path),
             // What it has published already, or a log that it has begun, the task just removes.
@@ -353,14 +365,21 @@ impl Ledger {
                 Effect::None => None,
                 Effect::MadeFolder => Some(FileChange::MadeFolder),
                 Effect::Appended => {
-                    place.metadata().ok().map(|it| FileChange::Appended { len: it.len() })
+                    let log = if context.is_committed() && path.is_file() { path } else { &place };
+                    log.metadata().ok().map(|it| FileChange::Appended { len: it.len() })
                 }
                 _ if is_gone => Some(FileChange::Temporary),
                 _ => Some(FileChange::Written),
             };
             // Whether a shared folder or log exists yet depends on other tasks.
             let is_shared = matches!(entry.effect, Effect::MadeFolder | Effect::Appended);
-            let found = entry.found.filter(|it| !is_shared || it.was_read());
+            // To write through a link is no question about its target.
+            let target =
+                path.read_link().map(|it| stencil_paths::resolve(&path.with_file_name(it)));
+            let is_passed = target.is_ok_and(|it| {
+                self.entries.get(&it).is_some_and(|it| it.effect >= Effect::Appended)
+            });
+            let found = entry.found.filter(|it| !(is_shared || is_passed) || it.was_read());
             if context.task.is_some() {
                 note_for_others(path, entry, (found, change), context)?;
             }
@@ -374,6 +393,8 @@ impl Ledger {
                 all.push(Noted { path, found, change, left, set_up, is_once });
             }
         }
+        let changed = all.iter().filter(|it| it.is_change()).filter_map(|it| it.path.parent());
+        BTreeSet::from_iter(changed).into_iter().for_each(|it| context.note_filling(it));
         if !context.is_committed() {
             self.publish_below("/".as_ref(), context)?;
         }
@@ -417,7 +438,8 @@ fn note_for_others(
         None if found == Some(Version::Absent) => context.note_use(MISSED, path),
         _ => {}
     }
-    let is_direct = matches!(change, Some(FileChange::Appended { .. } | FileChange::MadeFolder));
+    let is_direct = matches!(change, Some(FileChange::Appended { .. } | FileChange::MadeFolder))
+        && (is_there(path) || !context.is_committed());
     if is_direct && entry.was_vacant {
         entry.check_not_listed(path, context)?;
         path.parent().map_or(Ok(()), stores::sync)?;

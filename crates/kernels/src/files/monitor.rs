@@ -13,7 +13,7 @@ use stencil_model::results::is_past_set_up;
 use stencil_model::{KernelError, Schema};
 use stencil_paths::{Access, Answer, Call, Notice};
 
-use super::context::{AttemptCheck, Context, JobFiles, TaskId};
+use super::context::{AttemptCheck, Context, HELD, JobFiles, TaskId};
 use super::kept::KeptFiles;
 use super::ledger::{Ledger, Noted, Refusal};
 use super::overlay::{Originals, Overlay};
@@ -323,6 +323,7 @@ impl Monitor {
         let is_known_log = self.context.job.is_log(path) && !self.is_exempt(path);
         if is_log && !is_rewritten && changed.is_none() {
             let is_heard = is_known_log && self.trial.is_none();
+            is_known_log.then(|| self.context.note_use(HELD, path));
             self.ledgers().filter(|_| is_heard).for_each(|it| it.note_addition(path));
         } else if is_known || changed.is_some() || is_known_log {
             self.held.get_or_insert(changed.unwrap_or_else(|| path.into()));
