@@ -36,7 +36,7 @@ The controllers' ledger stays, since it finds races. So do its checks of copies,
 
 ## What it gains
 
-The product has about 2,500 fewer lines. Thirteen listed bugs are gone, and two are new.
+The product has about 2,500 fewer lines. Thirteen bugs left the list, and two joined it. [An independent tester (a model)](trying-the-rule-for-files.md) counts ten as ended, and listed three more.
 
 | Bugs | Why they are gone |
 |---|---|

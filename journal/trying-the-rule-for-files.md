@@ -48,11 +48,13 @@ and one of its refusals comes only at a resume. So it does not meet all the cond
 ## What was mended
 
 - **Appended records.** A replay of a committed task now appends to a draft, which is dropped. It cannot if a task has held that log open, since later tasks would write to the draft too; a note says so.
-  Tasks that were not committed at the fault still repeat their records, so the wrong answer is rarer, and remains.
-- **Moved folders.** A note names the latest task that wrote in each folder. If that folder is gone, a replay gets a draft of it. That costs a symbolic link for each writing task and folder, which was not timed.
+  Tasks that were not committed at the fault still repeat their records, so for text the wrong answer is rarer, and remains.
+- **Binary records** are now refused as the first task or step that appends them ends. The test is a control byte in the file's first 4 KiB. Invalid UTF-8 would refuse logs in Latin-1,
+  and a look at the tail would refuse a long job for zeros that a power cut has left.
+- **Moved folders.** A note names the latest task that wrote in each folder. If that folder is gone, a replay gets a draft of it. That costs a symbolic link for each writing task and folder. Neither this nor the look at logs was timed.
 - **Links.** To write through a link no longer counts as a question about its target's size.
 
-Their tests are in `test_ordinary_files.py`.
+Their tests are in `test_ordinary_files.py`. `test_a_log_has_every_line_of_every_run` expected repeats in a log that each task closes, and now expects each line once.
 
 ## What to try next
 

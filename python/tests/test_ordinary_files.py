@@ -1,12 +1,16 @@
-"""Habits of ordinary scripts that the rule for files allows."""
+"""Habits of ordinary scripts under the rule for files."""
 
 import os
+import struct
 from pathlib import Path
 from typing import Any
 
 import pytest
 from support import Cluster
+from test_driver_files import drive  # noqa: F401
+from test_rule_for_scripts import script
 from test_rule_for_tasks import put, run, shell
+from test_skipped_effects import Drive
 from test_task_files import harmed, in_own_folder, lose_workers  # noqa: F401
 
 import stencil
@@ -47,3 +51,23 @@ def test_a_replay_appends_no_committed_record(harmed: Cluster, how: str) -> None
 
     run(deed, fault, cluster=harmed.folder)
     assert Path("series").read_text().split() == [*"012"]
+
+
+def add_binary(step: int) -> None:
+    with open("series", "ab") as file:
+        file.write(struct.pack("d", step))
+
+
+def test_a_task_may_append_only_text(venue: dict[str, Any]) -> None:
+    with pytest.raises(stencil.JobFailed, match="series`, which is not text"):
+        run(add_binary, **venue)
+    assert os.path.getsize("series") == 8
+    run(lambda step: put("log", f"\x1b[1m{step}\t°C", "a"), **venue)
+
+
+@pytest.mark.parametrize("how", ["python", "run"])
+def test_so_may_a_script(drive: Drive, tmp_path: Path, how: str) -> None:  # noqa: F811
+    text = script("with open('series', 'ab') as it: it.write(bytes(8))")
+    assert "which is not text" in drive(how, text, code=1 + 2 * (how == "run"))[1]
+    assert (tmp_path / "series").stat().st_size == 8
+    assert drive(how, script("put('log', step, 'a')"))[0] == "0"

@@ -3,7 +3,7 @@
 //! A note is a symbolic link whose target is a few numbers, so one call makes it whole.
 
 use std::fs::{self, DirBuilder};
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, symlink};
 use std::path::{Path, PathBuf};
 
@@ -15,6 +15,30 @@ pub const READ: &str = "read";
 pub const LOG: &str = "log";
 /// Stands for the attempt in such a note of the script's, which holds in all of them.
 pub const OF_SCRIPT: u64 = u64::MAX;
+
+/// So many of a log's first bytes show whether it is text.
+const HEAD_BYTES: u64 = 4096;
+
+/// Fails, with the remedy, if a file that is added to holds binary records, whose repeats nobody
+/// would notice. Otherwise says whether that answer is final. Compressed logs pass by their names.
+pub fn check_log(path: &Path) -> Result<bool, String> {
+    let is_packed = ["gz", "bz2", "xz"].iter().any(|it| path.extension() == Some(it.as_ref()));
+    let mut head = Vec::new();
+    if !is_packed && path.is_file() {
+        let was_paused = crate::set_paused(true);
+        _ = fs::File::open(path).and_then(|it| it.take(HEAD_BYTES).read_to_end(&mut head));
+        crate::set_paused(was_paused);
+    }
+    // Text in any 8-bit encoding has no control bytes but those from bell to return, and escape.
+    if head.iter().any(|it| matches!(it, 0..=6 | 14..=26 | 28..=31)) {
+        return Err(format!(
+            "appends to `{}`, which is not text, and work that is run again would add its records \
+             twice. Write a file for each step, or use `job.output`",
+            path.display()
+        ));
+    }
+    Ok(is_packed || head.len() as u64 == HEAD_BYTES)
+}
 
 /// The place of one note.
 pub struct Note(PathBuf);

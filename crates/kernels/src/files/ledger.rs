@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use stencil_model::files::{Breach, FileChange, FileUse, Version};
 use stencil_model::{PartitionId, Task};
-use stencil_paths::notes::{LOG, READ};
+use stencil_paths::notes::{LOG, READ, check_log};
 use stencil_paths::{Access, Answer};
 
 use super::context::{Context, MISSED};
@@ -433,7 +433,10 @@ fn note_for_others(
         Some(FileChange::Appended { .. }) if entry.is_read => {
             return Err(Refusal::of(Breach::ReadsLog, path));
         }
-        Some(FileChange::Appended { .. }) => context.note_use(LOG, path),
+        Some(FileChange::Appended { .. }) => {
+            check_log(path).map_err(|it| Refusal(format!("it {it}")))?;
+            context.note_use(LOG, path);
+        }
         Some(FileChange::Temporary) if !entry.is_hidden => context.forget_making(path),
         None if found == Some(Version::Absent) => context.note_use(MISSED, path),
         _ => {}

@@ -107,6 +107,15 @@ impl Files {
         self.watch
             .end_step()
             .inspect(|it| _ = self.watch.rule.lock().on_breach(Breach::Updates, it));
+        let logs = std::mem::take(&mut self.watch.rule.lock().short_logs);
+        for log in logs.into_iter().filter(|it| Path::new(it).is_file()) {
+            match stencil_paths::notes::check_log(log.as_ref()) {
+                Ok(is_final) => {
+                    self.watch.rule.lock().short_logs.extend((!is_final).then_some(log))
+                }
+                Err(why) => _ = self.watch.rule.lock().broken.insert(format!("the script {why}")),
+            }
+        }
     }
 
     /// Lets tasks know what the script has read or added to, so that none replaces it.

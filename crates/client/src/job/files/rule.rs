@@ -26,6 +26,8 @@ pub(super) struct Rule {
     is_moving: bool,
     /// The script's reads and logs that tasks have not been told of, each with its kind of note.
     pub untold: Vec<(&'static str, String)>,
+    /// The script's logs that are too short so far to be known as text.
+    pub short_logs: BTreeSet<String>,
     /// What tasks have read, missed or listed.
     inputs: BTreeSet<String>,
     /// Whether the script repeats the steps that wrote those.
@@ -98,6 +100,7 @@ impl Rule {
             }
             (FileAccess::Add, false) => {
                 self.untold.extend(self.logs.insert(path.into()).then(|| (LOG, path.into())));
+                self.short_logs.insert(path.into());
             }
             (FileAccess::Update, true) => _ = self.drafts.insert(path.into(), true),
             (FileAccess::Replace, _) if std::mem::take(&mut self.is_moving) => {
@@ -115,6 +118,7 @@ impl Rule {
 
     pub fn begin_draft(&mut self, path: &str) {
         self.logs.remove(path);
+        self.short_logs.remove(path);
         self.moved.remove(path);
         self.drafts.insert(path.into(), false);
     }
