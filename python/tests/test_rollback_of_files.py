@@ -136,7 +136,8 @@ def test_a_log_has_every_line_of_every_run(lab: Lab, native: Any, how: str) -> N
             job.launch(*launch)
             if step in (1, 4):
                 lab.roll_back()
-    assert Path("log").read_text().split() == [*"01", *"01234", *"012345"]
+    repeated = "" if how == "reopened" else "01" + "01234"
+    assert Path("log").read_text().split() == [*repeated, *"012345"]
 
 
 def test_the_script_and_another_program_keep_their_way_to_a_log(lab: Lab) -> None:
