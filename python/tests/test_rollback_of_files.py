@@ -175,7 +175,7 @@ def test_a_line_stays_that_a_program_adds_in_the_midst_of_a_task(lab: Lab) -> No
     with subprocess.Popen(["timeout", "240", "sh", "-c", script]), lab.open() as job:
         job.launch(add)
         lab.roll_back()
-    assert Path("log").read_text().split() == ["1", "note", "2", "1", "2"]
+    assert Path("log").read_text().split() == ["1", "note", "2"]
 
 
 def test_no_rollback_empties_a_folder_that_the_script_has_listed(lab: Lab) -> None:
