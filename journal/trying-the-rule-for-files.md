@@ -54,7 +54,7 @@ and one of its refusals comes only at a resume. So it does not meet all the cond
 - **Moved folders.** A note names the latest task that wrote in each folder. If that folder is gone, a replay gets a draft of it. That costs a symbolic link for each writing task and folder. Neither this nor the look at logs was timed.
 - **Links.** To write through a link no longer counts as a question about its target's size.
 
-Their tests are in `test_ordinary_files.py`. Two tests in `test_rollback_of_files.py` expected repeats in a log that each task closes, and now expect each line once.
+Their tests are in `test_habits_with_files.py`. Two tests in `test_rollback_of_files.py` expected repeats in a log that each task closes, and now expect each line once.
 
 ## What to try next
 

@@ -1,73 +1,126 @@
-"""Habits of ordinary scripts under the rule for files."""
+"""Kernels are not refused for the files that Python and common libraries use behind their backs."""
 
 import os
-import struct
-from pathlib import Path
-from typing import Any
 
 import pytest
-from support import Cluster
-from test_driver_files import drive  # noqa: F401
-from test_rule_for_scripts import script
-from test_rule_for_tasks import put, run, shell
-from test_skipped_effects import Drive
-from test_task_files import harmed, in_own_folder, lose_workers  # noqa: F401
+from support import HERE, Cluster, run
 
-import stencil
-
-
-@pytest.mark.parametrize("asks", [False, True])
-def test_a_replay_needs_no_folder_that_the_script_has_moved(harmed: Cluster, asks: bool) -> None:  # noqa: F811
-    def deed(step: int) -> int:
-        put(f"out{step}/u", step)
-        return asks and os.path.isdir(f"out{step}")
-
-    def archive(job: stencil.Job, step: int) -> None:
-        os.rename(f"out{step}", f"done{step}")
-        os.mkdir(f"out{step + 1}")
+SCRIPT = """
+import os, pathlib, stencil, support
+{}
+with stencil.Job() as job:
+    u = job.grid((6,), (6,)).field("u")
+    if "set_up" in globals():
+        job.setup(set_up)
+    for step in job.steps(3):
+        job.launch(kernel, stencil.write(u), stencil.TASK)
         if step == 1:
-            lose_workers(harmed, job)
+            float(u.sum())
+            # A script is often edited while its job runs.
+            with open(__file__, "a") as script:
+                script.write("# An edit.")
+            for pid in support.Cluster(os.environ["STENCIL_CLUSTER"], 3, 1).pids("worker"):
+                os.kill(pid, 9)
+    print(float(u.sum()))
+"""
+NUMBA = """
+import numba
+@numba.njit(cache=True)
+def add(u):
+    u[0] += 0.5
+def kernel(u, task):
+    import installed
+    add(u), installed.add(u)
+"""
+JAX = """
+import jax
+def kernel(u, task):
+    u[...] = jax.jit(lambda it: it + 1)(u)
+"""
+CASES = {
+    "imports": """
+def kernel(u, task):
+    import getpass, importlib.metadata, inspect, mimetypes, platform, traceback, uuid, warnings
+    import zoneinfo, scipy.special
+    importlib.metadata.version("numpy"), importlib.metadata.entry_points(), getpass.getuser()
+    platform.platform(), uuid.uuid1(), zoneinfo.ZoneInfo("UTC"), mimetypes.guess_type("a.nc")
+    warnings.warn("careful"), traceback.format_stack(), inspect.stack()
+    u += 1
+""",
+    "numba": NUMBA,
+    "numba with a folder": NUMBA,
+    "jax": JAX,
+    "jax in a set-up": f"""{JAX}
+def set_up():
+    jax.config.update("jax_compilation_cache_dir", "compiled")
+    jax.jit(lambda it: it + 2)(1)
+""",
+    "logs": """
+import functools, logging, logging.handlers, tqdm
+@functools.cache
+def logger():
+    os.makedirs("logs", exist_ok=True)
+    made = logging.Logger("model")
+    made.addHandler(logging.FileHandler("logs/plain"))
+    made.addHandler(logging.handlers.WatchedFileHandler("logs/watched"))
+    made.addHandler(logging.handlers.RotatingFileHandler("logs/rotated", maxBytes=1 << 20))
+    return made
+def kernel(u, task):
+    for _ in tqdm.trange(1):
+        logger().warning("step %d", task.iteration)
+    u += 1
+""",
+    "temporary files": """
+import concurrent.futures, multiprocessing, shutil, sqlite3, subprocess, tempfile
+import numpy as np
+def kernel(u, task):
+    with tempfile.NamedTemporaryFile(dir=".") as file, tempfile.TemporaryFile() as nameless:
+        np.save(nameless, u), np.memmap(file, shape=4).fill(1)
+    with tempfile.NamedTemporaryFile(dir=".", delete=False) as forgotten:
+        forgotten.write(b"1")
+    folder = tempfile.mkdtemp()
+    sqlite3.connect(f"{folder}/a").execute("create table a (b)").connection.close()
+    command = "f=$(mktemp); cat >$f <<<1; sort $f; rm $f"
+    u += float(subprocess.check_output(["bash", "-c", command], cwd=folder))
+    shutil.rmtree(folder)
+    with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+        pool.submit(abs, 1).result()
+""",
+    "plots and datasets": """
+def kernel(u, task):
+    import matplotlib.figure, xarray
+    os.makedirs("out", exist_ok=True)
+    name = f"out/{task.partition}-{task.iteration}"
+    if task.partition == 0:
+        figure = matplotlib.figure.Figure()
+        figure.text(0, 0, name), figure.savefig(f"{name}.png")
+    data = xarray.Dataset({"u": ("x", u + 1)})
+    data.to_netcdf(f"{name}.nc"), data.to_zarr(f"{name}.zarr", consolidated=False)
+    u[...] = xarray.open_dataset(f"{name}.nc").u
+""",
+}
+VARIABLES = {
+    "numba with a folder": {"NUMBA_CACHE_DIR": "compiled"},
+    "jax": {"JAX_COMPILATION_CACHE_DIR": "compiled"},
+}
 
-    os.mkdir("out0")
-    assert run(deed, archive, cluster=harmed.folder) == 3 * asks
-    assert sorted(os.listdir()) == ["done0", "done1", "done2", "out3"]
-    assert [Path(f"done{it}/u").read_text() for it in range(3)] == ["0\n", "1\n", "2\n"]
+
+@pytest.fixture(scope="module")
+def environment(tmp_path_factory):
+    """The variables for a cluster that has the module `installed`."""
+    folder = tmp_path_factory.mktemp("site-packages")
+    (folder / "installed.py").write_text(NUMBA)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", f"{folder}:{HERE}", prepend=":")
+        patch.setenv("JAX_PERSISTENT_CACHE_MIN_COMPILE_TIME_SECS", "0")
+        with Cluster(tmp_path_factory.mktemp("cluster"), machines=3, cores=1) as cluster:
+            yield os.environ | {"STENCIL_CLUSTER": str(cluster.folder)}
 
 
-def test_a_file_may_be_replaced_through_a_link(venue: dict[str, Any]) -> None:
-    os.symlink("far", "latest")
-    run(lambda step: put("latest", 10**step), **venue)
-    assert os.path.islink("latest") and Path("far").read_text() == "100\n"
-
-
-@pytest.mark.parametrize("how", ["python", "shell"])
-def test_a_replay_appends_no_committed_record(harmed: Cluster, how: str) -> None:  # noqa: F811
-    def deed(step: int) -> None:
-        put("series", step, "a") if how == "python" else shell(f"echo {step} >>series")
-
-    def fault(job: stencil.Job, step: int) -> None:
-        if step == 1:
-            lose_workers(harmed, job)
-
-    run(deed, fault, cluster=harmed.folder)
-    assert Path("series").read_text().split() == [*"012"]
-
-
-def add_binary(step: int) -> None:
-    with open("series", "ab") as file:
-        file.write(struct.pack("d", step))
-
-
-def test_a_task_may_append_only_text(venue: dict[str, Any]) -> None:
-    with pytest.raises(stencil.JobFailed, match="series`, which is not text"):
-        run(add_binary, **venue)
-    assert os.path.getsize("series") == 8
-    run(lambda step: put("log", f"\x1b[1m{step}\t°C", "a"), **venue)
-
-
-@pytest.mark.parametrize("how", ["python", "run"])
-def test_so_may_a_script(drive: Drive, tmp_path: Path, how: str) -> None:  # noqa: F811
-    text = script("with open('series', 'ab') as it: it.write(bytes(8))")
-    assert "which is not text" in drive(how, text, code=1 + 2 * (how == "run"))[1]
-    assert (tmp_path / "series").stat().st_size == 8
-    assert drive(how, script("put('log', step, 'a')"))[0] == "0"
+@pytest.mark.parametrize("case", CASES)
+def test_a_kernel_is_not_refused(environment, tmp_path, case):
+    (tmp_path / "model.py").write_text(SCRIPT.format(CASES[case]))
+    out, _ = run("run", "model.py", cwd=tmp_path, env=environment | VARIABLES.get(case, {}))
+    assert out.split()[-1] == "18.0"
+    if case in VARIABLES or "jax" in case:
+        assert any((tmp_path / "compiled").iterdir())

@@ -1,0 +1,73 @@
+"""Habits of ordinary scripts under the rule for files."""
+
+import os
+import struct
+from pathlib import Path
+from typing import Any
+
+import pytest
+from support import Cluster
+from test_driver_files import drive  # noqa: F401
+from test_rule_for_scripts import script
+from test_rule_for_tasks import put, run, shell
+from test_skipped_effects import Drive
+from test_task_files import harmed, in_own_folder, lose_workers  # noqa: F401
+
+import stencil
+
+
+@pytest.mark.parametrize("asks", [False, True])
+def test_a_replay_needs_no_folder_that_the_script_has_moved(harmed: Cluster, asks: bool) -> None:  # noqa: F811
+    def deed(step: int) -> int:
+        put(f"out{step}/u", step)
+        return asks and os.path.isdir(f"out{step}")
+
+    def archive(job: stencil.Job, step: int) -> None:
+        os.rename(f"out{step}", f"done{step}")
+        os.mkdir(f"out{step + 1}")
+        if step == 1:
+            lose_workers(harmed, job)
+
+    os.mkdir("out0")
+    assert run(deed, archive, cluster=harmed.folder) == 3 * asks
+    assert sorted(os.listdir()) == ["done0", "done1", "done2", "out3"]
+    assert [Path(f"done{it}/u").read_text() for it in range(3)] == ["0\n", "1\n", "2\n"]
+
+
+def test_a_file_may_be_replaced_through_a_link(venue: dict[str, Any]) -> None:
+    os.symlink("far", "latest")
+    run(lambda step: put("latest", 10**step), **venue)
+    assert os.path.islink("latest") and Path("far").read_text() == "100\n"
+
+
+@pytest.mark.parametrize("how", ["python", "shell"])
+def test_a_replay_appends_no_committed_record(harmed: Cluster, how: str) -> None:  # noqa: F811
+    def deed(step: int) -> None:
+        put("series", step, "a") if how == "python" else shell(f"echo {step} >>series")
+
+    def fault(job: stencil.Job, step: int) -> None:
+        if step == 1:
+            lose_workers(harmed, job)
+
+    run(deed, fault, cluster=harmed.folder)
+    assert Path("series").read_text().split() == [*"012"]
+
+
+def add_binary(step: int) -> None:
+    with open("series", "ab") as file:
+        file.write(struct.pack("d", step))
+
+
+def test_a_task_may_append_only_text(venue: dict[str, Any]) -> None:
+    with pytest.raises(stencil.JobFailed, match="series`, which is not text"):
+        run(add_binary, **venue)
+    assert os.path.getsize("series") == 8
+    run(lambda step: put("log", f"\x1b[1m{step}\t°C", "a"), **venue)
+
+
+@pytest.mark.parametrize("how", ["python", "run"])
+def test_so_may_a_script(drive: Drive, tmp_path: Path, how: str) -> None:  # noqa: F811
+    text = script("with open('series', 'ab') as it: it.write(bytes(8))")
+    assert "which is not text" in drive(how, text, code=1 + 2 * (how == "run"))[1]
+    assert (tmp_path / "series").stat().st_size == 8
+    assert drive(how, script("put('log', step, 'a')"))[0] == "0"
