@@ -38,8 +38,9 @@ def no_compiled_code_from_other_tests():
 
 
 @pytest.fixture(autouse=True)
-def no_uses_of_files_from_other_tests() -> None:
-    """A job would take them for its own script's, and might refuse a second driver."""
+def no_uses_of_files_from_other_tests(tmp_path) -> None:
+    """A job would take them for its own script's, and might refuse a second driver. pytest itself
+    replaces a link as it makes `tmp_path`, so that comes first."""
     files._files.forget_losses()
 
 
