@@ -167,6 +167,18 @@ fn recovery_resumes_from_the_newest_checkpoint() {
 }
 
 #[test]
+fn only_a_job_that_cannot_save_resumes_from_a_later_checkpoint() {
+    let failed =
+        |index, why: &str| event(index, 4, EventKind::CheckpointFailed { reason: why.into() });
+    let (once, lasting) = ("checkpoint 2 was not saved", "no checkpoint can be saved");
+    assert_eq!(broken_by([event(2, 5, resumed())]), [Checkpoints]);
+    assert_eq!(broken_by([failed(2, once), event(3, 5, resumed())]), [Checkpoints]);
+    assert_eq!(broken_by([failed(2, once), failed(3, once), event(4, 5, resumed())]), []);
+    assert_eq!(broken_by([failed(2, lasting), event(3, 5, resumed())]), []);
+    assert_eq!(broken_by([failed(2, lasting), event(3, 3, resumed())]), [Checkpoints]);
+}
+
+#[test]
 fn a_job_waits_only_for_machines_that_it_needs() {
     let destroyed = || job(JobFact::Destroyed(machines("abc")));
     let waiting = |letters| job(JobFact::Waiting(machines(letters)));

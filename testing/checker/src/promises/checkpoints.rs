@@ -9,6 +9,8 @@ use stencil_protocol::status::{Event, EventKind};
 use crate::{Copies, JobFact, Promise::Checkpoints, Verdict};
 
 const MACHINES_MIN: usize = 3;
+/// After so many failed saves in a row, a job counts as unable to save.
+const FAILURES_LASTING: u32 = 2;
 
 pub(super) fn check(job: &str, facts: &[&JobFact], verdict: &mut Verdict) {
     let mut events = BTreeMap::new();
@@ -57,7 +59,7 @@ fn check_resumes<'a>(
     facts: &[&JobFact],
     verdict: &mut Verdict,
 ) {
-    let (mut saved, mut is_failing) = (Iteration(0), false);
+    let (mut saved, mut failures) = (Iteration(0), 0);
     for &Event { iteration, ref kind, .. } in events {
         match *kind {
             EventKind::CheckpointSaved { machines_min, .. } => {
@@ -67,12 +69,15 @@ fn check_resumes<'a>(
                 verdict.require(Checkpoints, iteration >= saved, || {
                     format!("`{job}` saved iteration {iteration} after iteration {saved}")
                 });
-                (saved, is_failing) = (iteration, false);
+                (saved, failures) = (iteration, 0);
             }
-            EventKind::CheckpointFailed { .. } => is_failing = true,
+            EventKind::CheckpointFailed { ref reason } => {
+                let is_lasting = reason.starts_with("no checkpoint can be saved");
+                failures += if is_lasting { FAILURES_LASTING } else { 1 };
+            }
             EventKind::Resumed { attempt, .. } => {
                 // A job that has said it cannot save may have a provisional checkpoint, which has no event.
-                let is_later = is_failing && iteration > saved;
+                let is_later = failures >= FAILURES_LASTING && iteration > saved;
                 verdict.require(Checkpoints, iteration == saved || is_later, || {
                     format!("`{job}` resumed from iteration {iteration}, but had saved {saved}")
                 });
