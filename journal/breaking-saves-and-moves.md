@@ -32,7 +32,7 @@ Faults were aimed at a save in progress, an acknowledgement, or a move. They wer
 A twelfth of the rounds did no harm, by design. Only two runs had the fix, and the Python ones used a build from shortly before df42dbbc.
 Those should have compressed their pieces, but that was not counted, and nor were rescues.
 
-The simulator passed 400 seeds from each of 310,000, 420,000 and 1,160,000. A batch from 2,810,000 was stopped unfinished after nine minutes on the starved host.
+The simulator passed 1,200 seeds from each of 310,000, 420,000 and 1,160,000. A batch from 2,810,000 was stopped unfinished after nine minutes on the starved host.
 
 Every place that changes a field was read. Each one clears the field's checkpoint, or changes only margins and land, which are made again after a move.
 A bundle is rewritten if any member is written or dead. MPI images, lists and messages were only read, and not run.
@@ -40,7 +40,7 @@ A bundle is rewritten if any member is written or dead. MPI images, lists and me
 ## The changed tests
 
 - **The checker is less strict.** After any one failed save, it accepts a resume from any later iteration. A provisional checkpoint needs two failures in a row, or a lack of machines or disks.
-  A checker that requires this passed its own tests and 400 seeds, which was too few to adopt it.
+  A checker that requires this passed its own tests and 1,200 seeds, which was too few to adopt it.
 - **The simulator's audit of the cap** no longer excuses a lapse, but takes the controller's word for where a rollback would go.
 - **A job that has never saved, and has a user's cap, now waits for a third disk.** The tests that it goes on within a minute were replaced by their opposite, as `docs/promises.md` was.
 - The model of waves takes 50 moments in place of 40, with the same bounds. It was not run with 40.
