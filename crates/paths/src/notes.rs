@@ -3,7 +3,7 @@
 //! A note is a symbolic link whose target is a few numbers, so one call makes it whole.
 
 use std::fs::{self, DirBuilder};
-use std::io::{self, Read};
+use std::io::{self, Read, Seek};
 use std::os::unix::fs::{DirBuilderExt, symlink};
 use std::path::{Path, PathBuf};
 
@@ -18,6 +18,8 @@ pub const OF_SCRIPT: u64 = u64::MAX;
 
 /// So many of a log's first bytes show whether it is text.
 const HEAD_BYTES: u64 = 4096;
+/// So many of its last bytes are searched for a torn end.
+const TORN_BYTES_MAX: u64 = 64 << 10;
 
 /// Fails, with the remedy, if a file that is added to holds binary records, whose repeats nobody
 /// would notice. Otherwise says whether that answer is final. Compressed logs pass by their names.
@@ -29,8 +31,7 @@ pub fn check_log(path: &Path) -> Result<bool, String> {
         _ = fs::File::open(path).and_then(|it| it.take(HEAD_BYTES).read_to_end(&mut head));
         crate::set_paused(was_paused);
     }
-    // Text in any 8-bit encoding has no control bytes but those from bell to return, and escape.
-    if head.iter().any(|it| matches!(it, 0..=6 | 14..=26 | 28..=31)) {
+    if !is_text(&head) {
         return Err(format!(
             "appends to `{}`, which is not text, and work that is run again would add its records \
              twice. Write a file for each step, or use `job.output`",
@@ -38,6 +39,29 @@ pub fn check_log(path: &Path) -> Result<bool, String> {
         ));
     }
     Ok(is_packed || head.len() as u64 == HEAD_BYTES)
+}
+
+/// Cuts off the zeros that a power cut leaves at the end of a text log, in place of lines that were
+/// not synced. Call it before work that is run again adds to the log.
+pub fn trim_torn_end(path: &Path) {
+    let trim = || {
+        let mut file = fs::File::options().read(true).write(true).open(path)?;
+        // Another task may be about to add to what it has trimmed.
+        file.lock()?;
+        let (start, mut tail) = (file.metadata()?.len().saturating_sub(TORN_BYTES_MAX), Vec::new());
+        file.seek(io::SeekFrom::Start(start)).and_then(|_| file.read_to_end(&mut tail))?;
+        let kept = tail.iter().rposition(|&it| it != 0).map_or(0, |last| last + 1);
+        let is_torn = kept < tail.len() && is_text(&tail[..kept]);
+        if is_torn { file.set_len(start + kept as u64) } else { io::Result::Ok(()) }
+    };
+    let was_paused = crate::set_paused(true);
+    _ = path.is_file().then(trim);
+    crate::set_paused(was_paused);
+}
+
+/// Text in any 8-bit encoding has no control bytes but those from bell to return, and escape.
+fn is_text(bytes: &[u8]) -> bool {
+    !bytes.iter().any(|it| matches!(it, 0..=6 | 14..=26 | 28..=31))
 }
 
 /// The place of one note.
@@ -91,5 +115,25 @@ mod tests {
         note.remove();
         symlink("3 x", &note.0).unwrap();
         assert_eq!(note.get::<2>(), None);
+    }
+}
+
+#[cfg(test)]
+mod torn_ends {
+    #[test]
+    fn only_zeros_that_follow_text_are_cut_off() {
+        let path = std::env::temp_dir().join(format!("stencil-torn-{}", std::process::id()));
+        let cases: [(&[u8], &[u8]); 4] = [
+            (b"a\n\0\0", b"a\n"),
+            (b"\0\0", b""),
+            (b"a\n", b"a\n"),
+            (b"\x1f\x8b\0", b"\x1f\x8b\0"),
+        ];
+        for (found, left) in cases {
+            std::fs::write(&path, found).unwrap();
+            super::trim_torn_end(&path);
+            assert_eq!(std::fs::read(&path).unwrap(), left);
+        }
+        std::fs::remove_file(path).unwrap();
     }
 }

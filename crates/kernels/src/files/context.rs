@@ -182,6 +182,10 @@ impl Context {
         self.store_of(path).is_some_and(|it| Note::new(&it, LOG, path).get::<3>().is_some())
     }
 
+    pub fn is_after_rollback(&self) -> bool {
+        self.place()[2] > 0
+    }
+
     /// Whether the task's first run has added to this log for good, and has closed it.
     pub fn has_added(&self, path: &Path) -> bool {
         let is_held = |store: PathBuf| Note::new(&store, HELD, path).get::<3>().is_some();

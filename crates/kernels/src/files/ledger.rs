@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use stencil_model::files::{Breach, FileChange, FileUse, Version};
 use stencil_model::{PartitionId, Task};
-use stencil_paths::notes::{LOG, READ, check_log};
+use stencil_paths::notes::{LOG, READ, check_log, trim_torn_end};
 use stencil_paths::{Access, Answer};
 
 use super::context::{Context, MISSED};
@@ -262,7 +262,10 @@ impl Ledger {
                 is_there(path).then(|| fs::write(place, "")).transpose()?;
                 self.entries.entry(path.into()).and_modify(|it| it.is_hidden = true);
             }
-            Access::Append if is_first && !entry.is_hidden => self.drafts.discard(path),
+            Access::Append if is_first && !entry.is_hidden => {
+                self.drafts.discard(path);
+                context.is_after_rollback().then(|| trim_torn_end(path));
+            }
             // What it has published already, or a log that it has begun, the task just removes.
             Access::Remove if is_own => {}
             Access::Replace | Access::Remove if !(has_draft || is_real_folder) => {

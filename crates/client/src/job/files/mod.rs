@@ -184,6 +184,7 @@ impl Job {
             ));
         }
         watch.rule.lock().is_catching_up = self.is_catching_up();
+        watch.rule.lock().is_rerun = self.is_catching_up();
         if let Some((folder, job)) = trail.zip(self.incarnation()) {
             let exported =
                 past.origin.as_ref().and_then(|it| it.contents.description.jobs().next());

@@ -28,6 +28,8 @@ pub(super) struct Rule {
     pub untold: Vec<(&'static str, String)>,
     /// The script's logs that are too short so far to be known as text.
     pub short_logs: BTreeSet<String>,
+    /// Whether an earlier driver of the job has run the script.
+    pub is_rerun: bool,
     /// What tasks have read, missed or listed.
     inputs: BTreeSet<String>,
     /// Whether the script repeats the steps that wrote those.
@@ -99,6 +101,9 @@ impl Rule {
                 }
             }
             (FileAccess::Add, false) => {
+                if self.is_rerun && !self.logs.contains(path) {
+                    stencil_paths::notes::trim_torn_end(path.as_ref());
+                }
                 self.untold.extend(self.logs.insert(path.into()).then(|| (LOG, path.into())));
                 self.short_logs.insert(path.into());
             }
