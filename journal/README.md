@@ -57,6 +57,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [balancer.md](balancer.md): the first balancer; direct trades with the idlest workers beat diffusion and recutting a curve.
 - [live-moves.md](live-moves.md): partitions stop while they move. Copying them as they ran, swapping slow machines for spares, and sharing a tile among cores were built, lost and were removed.
 - [wary-balancer.md](wary-balancer.md): on noisy machines, wait out slow spells, price borders, and undo a patch that does harm.
+- [moves-by-reference.md](moves-by-reference.md): a moving partition's unchanged fields are read from the stores, and not sent by its old owner.
 - [leaving-sick-machines.md](leaving-sick-machines.md): a sick machine gets no work at all, and the first choice gives most of the gain; joins by cost, and drifting loads.
 - [long-partitions.md](long-partitions.md): an even load left cores idle; spread costly partitions, and run them first.
 - [bounded-moves.md](bounded-moves.md): credits in bytes bound a patch's memory with no deadlock; the allocator keeps more than the budget does.
@@ -105,6 +106,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [scripts-to-their-end.md](scripts-to-their-end.md): a submitted command is run again after its job too, and a job with unstored answers is parked.
 - [waits.md](waits.md): which waits are bugs, and how four were fixed.
 - [sharing.md](sharing.md): jobs shrink for each other, and save before a suspension or a notice takes their workers.
+- [breaking-saves-and-moves.md](breaking-saves-and-moves.md): an independent tester (a model) tried pauses, bundles, rescues and moves from stores, and found one hang.
 - [breaking-shared-clusters.md](breaking-shared-clusters.md): an independent test of sharing, the tree of grants and ghost zones found no wrong answer, and one lost request.
 - [notice.md](notice.md): SIGTERM drains a node, and a drain lifts the throttles.
 - [which-log.md](which-log.md): which log is the cluster's.

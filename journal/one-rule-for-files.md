@@ -48,6 +48,9 @@ The product has about 2,500 fewer lines. Thirteen bugs left the list, and two jo
 
 Tiny kernels that open a file are still several times slower than those that open none. No network file system was tried.
 
+**So the rule missed the bar that we set for it,** which was twelve bugs ended, and every refusal before any harm. It was kept all the same, because the product was at its limit of 110,000 lines,
+and the work on sick machines, saves and shared clusters could not have landed without this deletion. Undoing is in commit de666aec. Repeated rows in an appended text file are the price that should be removed first.
+
 ## What users lose
 
 Added records, databases, direct access and writable mappings across steps; replacing or deleting an input while the job runs; reading a log in the job;
@@ -63,4 +66,5 @@ can differ in a replay, which undoing got right. And a woken task can add to a l
 - A rename counted as a read at first. That refused every script which moves old results aside as it starts, and every rotating logger.
 - What a script read between two jobs bound the second. That refused a sweep whose jobs write the same name, and only after its first job had run.
 - Tasks could remove files, with a note that showed a replay an empty one. A cluster that was put back from a copy lacked the note, so removal is now refused.
+- With nothing cut back, a power cut left zeros in a log where lines had not been synced. The test of power cuts found that, and work that is run again now first trims them.
 - A name was hidden only from tasks at or before the place of its maker. An audit found that a retry can issue that launch again at a later place, so an undone task's names are now hidden until it has run again.

@@ -127,3 +127,35 @@ With pieces, a stopping move of 18 s also fell within the replay, which is why t
 
 **The question.** The choice of machines rests on recorded stolen times and on stand-ins, whose noise does not depend on their load. On 32 separate machines, does it halve the step, what does a move at a pause cost,
 and is the goodput twice 82057b98's? Fewer machines would seldom include a sick one.
+
+Two pairs in turn, each on its own 32 shared virtual machines, with 29 workers, 4,200 steps and new seeds. All four runs gave the reference's digest. The first pair ran commit 634516b3, and the second one just before e56f4e98.
+
+| | Seed 91: 82057b98 | Now | Seed 92: 82057b98 | Now |
+|---|---|---|---|---|
+| It took, s | 508 | 291 | 844 | 382 |
+| **Goodput** | 0.166 | **0.290** | 0.100 | **0.221** |
+| The tasks alone would need, s | 85 | 85 | 85 | 85 |
+| The limit: the measured tasks, and the saves at the rate of the fastest, s | | 151 with pauses, or 96 | | 178 with pauses, or 98 |
+| Machines left without work | 0 | 6 | 0 | 11 |
+| A step between saves: typical, and the slowest 1%, ms | 63, 184 | 38, 88 | 86, 176 | 51, 95 |
+| Saves, s | 30 to 44 | 20 to 25 | 33 to 71 | 23 to 32 |
+| No new commit around the failure, s | 33 | 33 | 51 | 31 |
+
+The ratios are **1.75 and 2.2.** The runs took 1.9 and 2.1 times the limit with pauses, and 3.0 and 3.9 times the limit without.
+
+| Phase, in seconds | Half had finished | 90% | The last | Acknowledged | Why the last were last |
+|---|---|---|---|---|---|
+| Seed 91: three saves | 17 to 20 | 19 to 23 | 19 to 25 | 20 to 25 | Little tail. One had 44 to 49% stolen |
+| Seed 92: four saves | 19 to 24 | 21 to 30 | 22 to 31 | 23 to 32 | They held up to 48 partitions against 28, or had 24 to 37% stolen |
+| Recovery | 1.6, 1.8 | 2.5, 3.3 | 2.8, 3.9 | | They had 34 and 47 partitions |
+
+| Share of all cores, by `stencil why` | Computing | Sending | Stolen | Waiting | For what |
+|---|---|---|---|---|---|
+| Steps, seeds 91 and 92 | 48%, 38% | 4%, 2% | 3%, 4% | **45%, 56%** | The emptied machines are 21 and 38 points of that. The rest wait for the busiest workers, which computed 74 to 76% of the time |
+| Saves | 1 to 3% | 41 to 62% | 8 to 12% | 27 to 47% | Links |
+
+**All of the gain in steps came from the first choice,** which starts the job again after 7 to 9 s. No pause moved a partition in either run, so [moves at a pause](moves-by-reference.md) have not run on separate machines.
+Both cuts fell between saves, so neither has [a rescue](rescuing-a-save.md). A first restart at the eighth step, probably for page faults, wasted 3 to 5 s in each run.
+
+**What stands in the way now.** Steps are three fifths of the time, and saves a quarter. The kept machines are unevenly loaded, above all after a loss, whose partitions are dealt by count: the busiest then needed 43 ms a step in the first run, against a mean near 28.
+The balancer saw that, but priced a stopping move at 25 s, and found no plan that paid at a pause. Leaving machines out also lengthens saves, since each owner must send its whole state once.
