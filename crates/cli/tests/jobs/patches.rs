@@ -278,12 +278,12 @@ fn saved_partitions_come_from_stores_and_from_their_owners_once_they_have_change
     let (folder, state) = (tempfile::tempdir().unwrap(), u64::from(PARTITIONS) * WORDS * 8);
     // An export takes a checkpoint at once.
     bed.lab().ask(&format!("export j {}", folder.path().display()));
-    // The halos are as large as the fields here, and each move sends them.
-    for states_sent in [1, 3] {
+    // The halos are stale at each move, and so are not sent.
+    for states_sent in [0, 1] {
         bed.lab().ask(&format!("move j --count {PARTITIONS}"));
         twins.step_and_compare();
-        eventually("they log it", || arrived(&bed, "from_old_owners") / state == states_sent);
-        assert_eq!(arrived(&bed, "from_stores"), state);
+        let sent = || (arrived(&bed, "from_stores"), arrived(&bed, "from_old_owners") / state);
+        eventually("they log it", || sent() == (state, states_sent));
     }
     assert_eq!(rollbacks(&bed), 0);
 }
