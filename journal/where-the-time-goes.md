@@ -154,8 +154,20 @@ The ratios are **1.75 and 2.2.** The runs took 1.9 and 2.1 times the limit with 
 | Steps, seeds 91 and 92 | 48%, 38% | 4%, 2% | 3%, 4% | **45%, 56%** | The emptied machines are 21 and 38 points of that. The rest wait for the busiest workers, which computed 74 to 76% of the time |
 | Saves | 1 to 3% | 41 to 62% | 8 to 12% | 27 to 47% | Links |
 
-**All of the gain in steps came from the first choice,** which starts the job again after 7 to 9 s. No pause moved a partition in either run, so [moves at a pause](moves-by-reference.md) have not run on separate machines.
-Both cuts fell between saves, so neither has [a rescue](rescuing-a-save.md). A first restart at the eighth step, probably for page faults, wasted 3 to 5 s in each run.
+**All of the gain in steps came from the first choice,** which starts the job again after 7 to 9 s. No pause moved a partition in either run, and both cuts fell between saves, so neither has [a rescue](rescuing-a-save.md).
+A first restart at the eighth step, probably for page faults, wasted 3 to 5 s in each run.
 
 **What stands in the way now.** Steps are three fifths of the time, and saves a quarter. The kept machines are unevenly loaded, above all after a loss, whose partitions are dealt by count: the busiest then needed 43 ms a step in the first run, against a mean near 28.
 The balancer saw that, but priced a stopping move at 25 s, and found no plan that paid at a pause. Leaving machines out also lengthens saves, since each owner must send its whole state once.
+
+### A third pair, in which the policy went wrong
+
+It followed the second on the same machines, with seed 93, and 82057b98 ran first. Goodput was **0.143 against 0.090** (589 s and 940 s), with the reference's digest in both. So the three ratios are 1.75, 2.2 and 1.6, and their median misses the target of 2.
+A typical step took 67 ms against 90, and saves 28 to 38 s against 27 to 83.
+
+- **The job started again five times in its first 21 s,** each time on a few seconds of evidence.
+- **At the third pause it gave work back to every machine that it had left.** It forecast 71 ms a step, and the next ten seconds measured 168. We infer that the quick restarts had taught it that sickness costs nothing; that was not traced.
+- **At the fourth it left nine again,** and the step fell from 109 ms to 54, against a forecast of 52.
+- **Those two [moves at a pause](moves-by-reference.md) took 7.9 and 7.3 s,** for 91 and 189 tiles. That is far from free, but the last stopping move off sick machines took 18 s.
+
+So the first things to mend are how the policy learns from restarts that follow each other, and that it can take back all its sick machines at once.
