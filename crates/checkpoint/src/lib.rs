@@ -29,7 +29,7 @@ mod transfer;
 pub use copysets::Copysets;
 pub use cuts::Cuts;
 pub use disk::{Disk, Folder, ReadBack};
-pub use inventory::{ConfirmationStatus, Inventory, Owner, ReplicaConfirmation, Reread, Safety};
+pub use inventory::{ConfirmationStatus, Inventory, Owner, ReplicaConfirmation, Safety};
 pub use manifest::Manifest;
 pub use schedule::{Demand, Load, Policy, SaveTimings, Schedule, binding_cap_ms, span};
 pub use store::{

@@ -170,11 +170,6 @@ impl Manifest {
         self.saved
     }
 
-    /// The fallback, or else the saved checkpoint.
-    pub(crate) fn oldest_kept(&self) -> Option<CheckpointId> {
-        self.fallback.as_ref().map(|(id, _)| *id).or(self.saved)
-    }
-
     /// The checkpoint that is being written.
     pub fn pending(&self) -> Option<CheckpointId> {
         self.pending.as_ref().map(|(id, _)| *id)

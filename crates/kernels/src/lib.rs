@@ -20,7 +20,7 @@ pub mod written_pages;
 
 use std::sync::Arc;
 
-use stencil_model::files::{Umask, Undoing};
+use stencil_model::files::Umask;
 use stencil_model::{
     CHECKSUM_KERNEL, Kernel, KernelError, KernelLoader, KernelSource, KernelSpec, Registry, Schema,
 };
@@ -160,10 +160,10 @@ impl KernelLoader for Loader {
         !self.files.has_drafts.load(std::sync::atomic::Ordering::Relaxed)
     }
 
-    fn begin_attempt(&self, _: u32, undoing: &Undoing, umask: Option<&Umask>) {
+    fn begin_attempt(&self, _: u32, published_until: u64, umask: Option<&Umask>) {
         // A worker has one job at a time, whose hosts and programs inherit this.
         stencil_paths::umask::adopt(umask);
-        self.files.begin_attempt(undoing.committed);
+        self.files.begin_attempt(published_until);
     }
 
     fn protect_from_set_up(&self, results: &stencil_model::results::ExportedResults) {

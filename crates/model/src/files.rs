@@ -285,24 +285,16 @@ pub struct Umask {
     pub groups: Vec<u32>,
 }
 
-/// Where a task stands among its job's checkpoints and attempts. A worker needs this to undo the
-/// task's changes to files, if the task is run again.
+/// Where a task stands among its job's attempts and launches. The rule for files needs this, since
+/// the task may be run again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Lineage {
     /// Tells its job from every other, in any cluster.
     pub job: u64,
     /// Grows with each rollback.
     pub attempt: u32,
-    /// When that attempt began. A cluster that is put back from a copy uses its numbers again.
-    pub began_ms: u64,
     /// Which run of a launch it belongs to.
     pub serial: Serial,
-    /// No block that begins before this place in the job's record is ever run again.
-    pub oldest: u64,
-    /// The place to which a rollback returns. It is later if that checkpoint is provisional.
-    pub saved: u64,
-    /// The place in the record of the last checkpoint before the task, whether saved or pending.
-    pub checkpoint: u64,
 }
 
 #[cfg(test)]

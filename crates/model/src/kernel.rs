@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use crate::files::{FileUse, Lineage, Umask, Undoing};
+use crate::files::{FileUse, Lineage, Umask};
 use crate::resident::{Peers, Resident};
 use crate::{
     Accumulator, Buffer, FieldId, Halo, Iteration, KernelError, KernelSource, KernelSpec, Launch,
@@ -256,8 +256,8 @@ pub trait KernelLoader: Send + Sync {
         true
     }
 
-    /// Says what the first task of this attempt must undo, and for whom its tasks make files.
-    fn begin_attempt(&self, _attempt: u32, _undoing: &Undoing, _umask: Option<&Umask>) {}
+    /// Says up to which place tasks have published their files, and for whom this attempt makes files.
+    fn begin_attempt(&self, _attempt: u32, _published_until: u64, _umask: Option<&Umask>) {}
 
     /// Says what tasks may not destroy before the job has loaded its export.
     fn protect_from_set_up(&self, _results: &crate::results::ExportedResults) {}

@@ -162,8 +162,7 @@ pub struct JobStatus {
     pub unsaved_since_ms: u64,
     /// How often it checkpoints and why, or why it cannot.
     pub checkpoint_policy: String,
-    /// Whether it is saving the work of a driver that is gone, which may still read input files. A
-    /// script that is run again might write other contents to those, so it should not begin yet.
+    /// Always false, but a part of format 1.
     pub needs_input_files: bool,
     /// Its traffic under this leader.
     pub traffic: Traffic,

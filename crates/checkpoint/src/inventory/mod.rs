@@ -27,7 +27,6 @@ pub use self::reconcile::Owner;
 use self::reconcile::Repair;
 use self::spread::Spread;
 use self::stalls::Backlog;
-pub use self::verify::Reread;
 use self::verify::Verification;
 use crate::manifest::without_page_bit;
 use crate::{COPIES, Copysets, Manifest};

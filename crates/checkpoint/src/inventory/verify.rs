@@ -26,37 +26,13 @@ pub(super) struct Verification {
     pub is_passed: bool,
 }
 
-/// Which of the pending checkpoint's packs are read again.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Reread {
-    /// Those that it writes and those that it inherits. Only then may it be called saved.
-    #[default]
-    All,
-    /// Those written since the last one that was called saved, with which it shares the others.
-    Written,
-}
-
-impl Reread {
-    fn packs(self, manifest: &Manifest) -> impl Iterator<Item = PackId> {
-        manifest.pending_packs().filter(self.includes(manifest))
-    }
-
-    fn includes(self, manifest: &Manifest) -> impl Fn(&PackId) -> bool {
-        let sources = manifest.pending_sources().unwrap_or_default();
-        move |it| {
-            (it.job, Some(&it.checkpoint)) == (manifest.job(), sources.get(&it.field))
-                && (self == Self::All || Some(it.checkpoint) > manifest.oldest_kept())
-        }
-    }
+/// Says whether the pending checkpoint writes or inherits a pack.
+fn is_pending(manifest: &Manifest) -> impl Fn(&PackId) -> bool {
+    let sources = manifest.pending_sources().unwrap_or_default();
+    move |it| (it.job, Some(&it.checkpoint)) == (manifest.job(), sources.get(&it.field))
 }
 
 impl Inventory {
-    /// The size of one copy of those packs. It costs O(packs).
-    pub fn bytes_to_reread(&self, manifest: &Manifest, reread: Reread) -> u64 {
-        let entries = reread.packs(manifest).filter_map(|pack| self.copies.get(pack));
-        entries.map(|entry| entry.bytes).fold(0, u64::saturating_add)
-    }
-
     /// Asks the holders of the pending checkpoint's new packs to keep their readings of those fresh.
     /// It costs O(machines).
     pub fn request_renewal(&self, manifest: &Manifest) -> Vec<(MachineName, ToNode)> {
@@ -71,12 +47,12 @@ impl Inventory {
 
     /// Begins a round of verification, and returns the packs to read. What was read
     /// before counts no longer, but a read that is under way is not asked for twice. It costs O(packs).
-    pub fn begin_verification(&mut self, manifest: &Manifest, reread: Reread) -> Vec<PackId> {
-        let is_read = reread.includes(manifest);
+    pub fn begin_verification(&mut self, manifest: &Manifest) -> Vec<PackId> {
+        let is_read = is_pending(manifest);
         for machine in self.machines.values_mut() {
             machine.verifications.retain(|pack, it| !(it.is_passed && is_read(pack)));
         }
-        reread.packs(manifest).collect()
+        manifest.pending_packs().collect()
     }
 
     /// As many of the leading `pages` as their holders should be asked to read at a time.
@@ -140,10 +116,10 @@ impl Inventory {
         self.status_of_answers(&Vec::from_iter(asked))
     }
 
-    /// Whether each of those packs has enough verified copies. It costs O(packs).
-    pub fn is_verified(&self, manifest: &Manifest, reread: Reread) -> bool {
+    /// Whether each pack of the pending checkpoint has enough verified copies. It costs O(packs).
+    pub fn is_verified(&self, manifest: &Manifest) -> bool {
         // Only the packs of a machine that has not read all its copies need a closer look.
-        let (is_read, mut doubtful) = (reread.includes(manifest), BTreeSet::<&PackId>::new());
+        let (is_read, mut doubtful) = (is_pending(manifest), BTreeSet::<&PackId>::new());
         for Machine { packs, verifications, .. } in self.machines.values() {
             let passed = verifications.iter().filter(|(pack, it)| {
                 it.is_passed && Some(it.checkpoint) == manifest.pending() && is_read(pack)
@@ -152,7 +128,7 @@ impl Inventory {
                 doubtful.extend(packs);
             }
         }
-        reread.packs(manifest).all(|pack| match doubtful.contains(&pack) {
+        manifest.pending_packs().all(|pack| match doubtful.contains(&pack) {
             true => {
                 matches!(self.verification_status(manifest, pack), ConfirmationStatus::Enough(_))
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
-use stencil_checkpoint::{ConfirmationStatus, Inventory, Owner, Reread, Safety};
+use stencil_checkpoint::{ConfirmationStatus, Inventory, Owner, Safety};
 use stencil_model::FieldId;
 use stencil_protocol::PackId;
 use stencil_protocol::node::{FromNode, StoreOrder, ToNode};
@@ -313,7 +313,7 @@ fn copies_are_verified_afresh_for_each_checkpoint() {
         world.begin(&[1]);
         world.deliver(0);
         let mut answers = Vec::new();
-        let packs = world.inventory.begin_verification(&world.manifest, Reread::All);
+        let packs = world.inventory.begin_verification(&world.manifest);
         for (holder, request) in world.inventory.request_verification(&world.manifest, &packs) {
             let ToNode::Store(StoreOrder::Verify(checkpoint, packs)) = request else {
                 panic!("{request:?}")
@@ -326,17 +326,14 @@ fn copies_are_verified_afresh_for_each_checkpoint() {
         assert_eq!(answers.len(), 2 * 4 * 3, "each copy of the inherited field and the new one");
         assert!(world.inventory.request_verification(&world.manifest, &packs).is_empty());
         for (holder, answer) in earlier.iter().chain(&answers) {
-            assert!(!world.inventory.is_verified(&world.manifest, Reread::All));
+            assert!(!world.inventory.is_verified(&world.manifest));
             world.tell(*holder, answer);
         }
-        assert!(world.inventory.is_verified(&world.manifest, Reread::All));
+        assert!(world.inventory.is_verified(&world.manifest));
         earlier = answers;
     }
     world.connect(0);
-    assert!(
-        !world.inventory.is_verified(&world.manifest, Reread::All),
-        "its disk may have changed"
-    );
+    assert!(!world.inventory.is_verified(&world.manifest), "its disk may have changed");
 }
 
 #[test]

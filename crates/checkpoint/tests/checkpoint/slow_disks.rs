@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
+use stencil_checkpoint::Owner;
 use stencil_checkpoint::pages::PageReader;
-use stencil_checkpoint::{Owner, Reread};
 use stencil_protocol::node::{FromNode, StoreOrder, ToNode};
 
 use crate::machine;
@@ -52,9 +52,9 @@ fn read_at(ms_for: impl Fn(u16) -> u64) -> (u64, usize) {
     world.is_in_pieces = true;
     world.begin(&[0]);
     world.deliver(0);
-    let packs = world.inventory.begin_verification(&world.manifest, Reread::All);
+    let packs = world.inventory.begin_verification(&world.manifest);
     let (mut queues, mut copies) = (vec![VecDeque::new(); 7], 0);
-    while !world.inventory.is_verified(&world.manifest, Reread::All) {
+    while !world.inventory.is_verified(&world.manifest) {
         let requests = world.inventory.request_verification(&world.manifest, &packs);
         for (name, order) in requests.into_iter().chain(world.reconcile(100)) {
             match order {

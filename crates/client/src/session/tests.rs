@@ -323,16 +323,15 @@ fn a_driver_goes_on_only_with_a_log_that_has_all_that_it_was_told() {
         session.on_message(part(2, vec![piece(0, "a")], true));
         (0..2).for_each(|_| session.issue(block()));
         let values = vec![Scalar::from(0_u64); 2];
-        let told =
-            Progress { accepted: four, committed: three, saved: three, ..Progress::default() };
+        let told = Progress { accepted: four, committed: three, ..Progress::default() };
         session.on_message(ToDriver::Progress(Progress { values, withheld_page: 2, ..told }));
         session.on_closed();
         session.check_log(logged);
         session.on_opened(Arc::default());
         (sent(&mut session).pop(), session.end().cloned())
     };
-    let same = Logged { accepted: four, committed: three, saved: two, withheld_page: Some(2) };
-    let later = Logged { accepted: StatementId(5), committed: four, withheld_page: None, ..same };
+    let same = Logged { accepted: four, committed: three, withheld_page: Some(2) };
+    let later = Logged { accepted: StatementId(5), committed: four, withheld_page: None };
     for logged in [same, later, Logged { committed: two, ..same }] {
         assert!(
             matches!(reconnect(logged), (Some(FromDriver::Issue(first, _)), None) if first == four)

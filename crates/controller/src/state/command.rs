@@ -136,13 +136,13 @@ pub enum JobOp {
     PageSupplied(u64, bytes::Bytes),
     /// The first and the last page of the record that neither a machine nor the driver has, if any.
     PagesLost(Option<std::ops::RangeInclusive<u64>>),
-    /// The driver waits for a checkpoint, after which it may change the files that kernels read.
+    /// Up to format 5: the driver waits for a checkpoint, after which it may change its kernels' inputs.
     InputFilesChange,
     /// The cluster has room for these fields. If it loses that room, the job waits.
     Fitted(Footprint),
-    /// Some of the job's kernels can read files.
+    /// Up to format 5: some of the job's kernels can read files.
     ReadsFiles,
-    /// The driver from before a recovery is back, and can tell whether the log lacks a checkpoint.
+    /// Up to format 5: the driver from before a recovery is back, and can tell what the log lacks.
     DriverReturned(RetryKey),
     /// The job is not to end while its submitted script could need an answer that is not stored.
     KeepForScript,
@@ -194,7 +194,7 @@ pub enum AttemptOp {
     OutOfMemory { reason: String },
     /// What the tasks before this place in the record have done with files. Their commit follows.
     Files(u64, Vec<FileUse>),
-    /// The job now rolls back to the pending checkpoint, but keeps the saved one too.
+    /// Up to format 5: the job now rolls back to the pending checkpoint, but keeps the saved one too.
     AcknowledgeProvisionally(Box<Acknowledgement>),
     /// The provisional checkpoint is out of reach, so the job rolls back to the saved one.
     FallBack {

@@ -2,6 +2,8 @@
 
 use stencil_model::{Block, Body, FileNote, KernelId, Launch, Op, Statement};
 
+use stencil_protocol::client::Update;
+
 use super::*;
 
 fn awaited_launch() -> Vec<Statement> {
@@ -62,9 +64,11 @@ fn so_has_one_that_makes_no_other_cut() {
 }
 
 #[test]
-fn and_one_that_asks_for_a_checkpoint_gets_it_at_once() {
+fn and_a_job_that_must_save_to_be_suspended_does_so_at_once() {
     let (mut world, mut driver) = waiting();
     world.run(2000);
-    driver.say(&mut world, stencil_protocol::client::FromDriver::AwaitSave(driver.next()));
+    world
+        .order(|key| Request::Update { key, name: "job".into(), update: Update::Suspend })
+        .unwrap();
     assert_eq!(saved_after(&mut world, &mut driver, 1000), driver.next().0);
 }

@@ -149,8 +149,7 @@ fn a_failed_jobs_fallback_outranks_the_exports_before_it_and_no_later_one() {
     let (earlier, _) = next_export(&world);
     driver.run(&mut world, 3000);
     world.machines[2].is_up = false;
-    driver.iterate(&mut world, 1);
-    driver.say(&mut world, FromDriver::AwaitSave(driver.next()));
+    super::awaited_saves::step_and_fill_ledger(&mut world, &mut driver);
     world.run(30_000);
     let (provisional, _) = next_export(&world);
     driver.say(&mut world, FromDriver::Fail("a mistake".into()));

@@ -3,13 +3,12 @@
 use std::collections::BTreeSet;
 
 use stencil_model::files::{FileChange, FileUse, Version};
-use stencil_model::{DriverUse, FieldId, FileNote, PartitionId, Serial, Slice, Statement};
-use stencil_protocol::client::{FromDriver, Progress};
+use stencil_model::{DriverUse, FieldId, FileNote, PartitionId, Slice, Statement};
+use stencil_protocol::client::FromDriver;
 use stencil_protocol::status::JobState;
 
-use super::input_files::{is_saved, seldom_saving, step_and_ask};
+use super::awaited_saves::{is_saved, log_use, read_of, saved, seldom_saving, step_and_ask};
 use super::*;
-use crate::state::{AttemptOp, Command, Op};
 
 const WIND: Version = Version::Contents { len: 3, hash: 7 };
 
@@ -41,25 +40,8 @@ fn lose_the_provisional_holders(work: Work, later: Work) -> (World, Driver) {
 }
 
 fn let_a_task_use_a_file(world: &mut World, driver: &mut Driver, change: Option<FileChange>) {
-    let state = world.controller.snapshot();
-    let job = &state.live[&JobId(0)];
-    let (attempt, block) = (job.attempt, job.committed.record - 1);
-    let used = FileUse {
-        serial: Serial { block, launch: 0 },
-        kernel: Default::default(),
-        partition: PartitionId(0),
-        path: "/sea/wind".into(),
-        found: change.is_none().then_some(WIND),
-        change,
-        left: None,
-        set_up: None,
-        prior: None,
-        is_write_once: true,
-    };
-    let op = Op::Attempt { job: JobId(0), attempt, op: AttemptOp::Files(block + 1, vec![used]) };
-    world.apply_unproposed(Command { time_ms: world.now_ms, incarnation: <_>::default(), op });
-    world.run(100);
-    driver.connect(world);
+    let found = change.is_none().then_some(WIND);
+    log_use(world, driver, FileUse { found, change, ..read_of(world, "/sea/wind", WIND) });
 }
 
 /// In tests, the controllers keep 16 MiB of a job's statements.
@@ -124,7 +106,7 @@ fn it_goes_back_once_its_driver_has_checked_the_inputs_and_saves_before_that_is_
     driver.listen(&mut world);
     let (number, files) = driver.input_check.take().unwrap();
     assert_eq!(files, [("/sea/wind".into(), WIND)]);
-    let (promised, committed) = (driver.progress.saved, driver.progress.committed);
+    let (promised, committed) = (saved(&world), driver.progress.committed);
     driver.iterate(&mut world, 1);
     driver.say(&mut world, FromDriver::InputsUnchanged(number + 1));
     world.run(5000);
@@ -135,7 +117,7 @@ fn it_goes_back_once_its_driver_has_checked_the_inputs_and_saves_before_that_is_
     for _ in 0..3000 {
         world.run(10);
         driver.listen(&mut world);
-        let Progress { saved, holds_script, .. } = driver.progress;
+        let (saved, holds_script) = (saved(&world), driver.progress.holds_script);
         has_gone_back |= saved < promised;
         assert!(saved >= promised || (holds_script && driver.progress.committed == committed));
     }

@@ -1,6 +1,7 @@
 //! The controller's logic, with a fake log and scripted peers.
 
 mod account;
+mod awaited_saves;
 mod cap;
 mod commits;
 mod confirmation;
@@ -13,7 +14,6 @@ mod faults;
 mod forgetting;
 pub mod fuzzing;
 mod hostile;
-mod input_files;
 mod jobs;
 mod known_issues;
 mod lifecycle;

@@ -128,20 +128,22 @@ fn each_recovery_of_one_log_gives_ids_of_its_own_whatever_the_clock_says() {
 }
 
 /// Goes back to a log in which five iterations are committed and unsaved, and a sixth is only logged.
+/// Only logs up to format 5 say that a job `reads_files`, and they must be applied as they were.
 fn recover_unsaved_work(reads_files: bool) -> (World, Driver) {
     let mut world = World::new(3);
     let spec =
         JobSpec { checkpoint_every_ms: Some(1 << 30), work_lost_max_ms: None, ..spec("job") };
     let mut driver = Driver::open(&mut world, spec, 6);
-    if reads_files {
-        driver.say(&mut world, FromDriver::ReadsFiles);
-    }
     driver.iterate(&mut world, 5);
     world.run(500);
     driver.listen(&mut world);
     let mut backup = world.controller.snapshot();
     let job = backup.named("job").unwrap();
     let (id, key, first) = (job.id, job.drivers.key.unwrap(), driver.next());
+    if reads_files {
+        let op = Op::Job(id, JobOp::ReadsFiles);
+        backup.apply(Command { time_ms: 0, incarnation: Incarnation(7), op });
+    }
     let issue = JobOp::Issue { key, first, statements: vec![fixtures::iteration(5)] };
     backup.apply(Command { time_ms: 0, incarnation: Incarnation(7), op: Op::Job(id, issue) });
     recover(&mut backup, 7);
@@ -174,6 +176,9 @@ fn recovered_kernels_that_read_files_wait_for_the_driver_that_knows_what_was_sav
     assert_eq!(iterations_run(&recover_unsaved_work(false).0), 6);
     let (mut world, mut driver) = recover_unsaved_work(true);
     assert_eq!(iterations_run(&world), 0);
+    let key = world.controller.snapshot().named("job").unwrap().drivers.key.unwrap();
+    let op = Op::Job(world.job("job").id, JobOp::DriverReturned(key));
+    world.apply_unproposed(Command { time_ms: world.now_ms, incarnation: Incarnation(7), op });
     driver.connect(&mut world);
     world.run(1000);
     assert_eq!(iterations_run(&world), 6);

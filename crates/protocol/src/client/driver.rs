@@ -75,8 +75,6 @@ pub struct Logged {
     pub accepted: StatementId,
     /// How many statements every worker has finished.
     pub committed: StatementId,
-    /// How many statements will never be run again.
-    pub saved: StatementId,
     /// The first page that the cluster needs from a driver, if an answer is withheld.
     pub withheld_page: Option<u64>,
 }
@@ -124,17 +122,15 @@ pub struct Past {
     pub origin: Option<Arc<Origin>>,
     /// The answers that earlier drivers took with them. The job waits at each until it is stored.
     pub withheld: Vec<WithheldAnswer>,
-    /// What earlier drivers may have done to the files that kernels read.
-    pub input_files: InputFiles,
     /// The files that this driver must leave alone until it has caught up.
     pub results: Results,
 }
 
-/// What a job knows of the files that its kernels read. Statements that are run again must find
-/// them as they were, and a driver that catches up may write their earlier contents again.
+/// What a job of format 5 or earlier knew of the files that its kernels read. Its log is applied as it
+/// was then. A job of a later format stays `Unchanged`, since its inputs may not change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum InputFiles {
-    /// No driver has sent [`FromDriver::AwaitSave`], so none has changed them.
+    /// No driver has changed them.
     #[default]
     Unchanged,
     /// They may have changed. A new driver must have all logged statements saved before it goes on.
@@ -218,11 +214,6 @@ pub enum FromDriver {
         /// All of its bytes, but for those that come before a withheld answer.
         bytes: Bytes,
     },
-    /// The driver is blocked until a checkpoint holds this many statements, since it may then change
-    /// files that their kernels have read. [`Progress::saved`] answers it.
-    AwaitSave(StatementId),
-    /// Some of its kernels can read files. It says so before it issues the first that can.
-    ReadsFiles,
     /// The files of the [`ToDriver::CheckInputs`] with this number are as it says. The script now
     /// stands still, for as long as [`Progress::holds_script`] asks.
     InputsUnchanged(u64),
@@ -283,8 +274,6 @@ pub struct Progress {
     pub accepted: StatementId,
     /// How many statements every worker has finished. Their values have all been sent.
     pub committed: StatementId,
-    /// How many statements will never be run again. It is zero until a driver has asked.
-    pub saved: StatementId,
     /// How many iterations are committed.
     pub iterations: Iteration,
     /// The id of the first of `values`.

@@ -86,10 +86,8 @@ pub struct Join {
     pub restore: Vec<PackRead>,
     /// Which tasks to save, if the job is being debugged.
     pub debugging: Option<stencil_model::Debugging>,
-    /// When the attempt began, in milliseconds since 1970.
-    pub began_ms: u64,
-    /// Where earlier attempts have changed files.
-    pub undoing: stencil_model::files::Undoing,
+    /// The tasks before this place in the job's record have published their files.
+    pub published_until: u64,
     /// What the tasks of a resumed set-up may not destroy.
     pub exported_results: stencil_model::results::ExportedResults,
     /// That of the job's user.
@@ -149,13 +147,7 @@ pub struct Lease {
 pub struct Secured {
     /// The orders before this are committed.
     pub committed: Position,
-    /// The place of the saved checkpoint in the job's record.
-    pub saved: u64,
-    /// That of the oldest one to which the job may still fall back.
-    pub oldest: u64,
-    /// That of the pending one.
-    pub pending: Option<u64>,
-    /// Whether another is expected to begin within seconds.
+    /// Whether a checkpoint is expected to begin within seconds.
     pub is_due_soon: bool,
 }
 

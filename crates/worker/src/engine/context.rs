@@ -12,7 +12,6 @@ use stencil_model::{
     KernelSource, PartitionId, Place, Schema, Serial,
 };
 use stencil_protocol::peer::{Content, Header};
-use stencil_protocol::worker::Secured;
 use stencil_protocol::{Assignment, Incarnation, Position, RankId};
 
 use super::spares::Spares;
@@ -43,10 +42,6 @@ pub struct Context {
     pub kernel_frames: Arc<KernelFrames>,
     pub spares: Arc<Spares>,
     incarnation: Incarnation,
-    /// When the attempt began.
-    pub began_ms: u64,
-    /// The places of the oldest, the saved and the pending checkpoint in the job's record.
-    checkpoints: (u64, u64, Option<u64>),
     kernels: Vec<Arc<Loaded>>,
     /// Code to drop once every order up to this position is done.
     discarded: BTreeMap<CodeHash, Position>,
@@ -71,8 +66,6 @@ impl Context {
             kernel_frames: Arc::default(),
             spares: Arc::default(),
             incarnation,
-            began_ms: 0,
-            checkpoints: (0, 0, None),
             kernels,
             discarded: BTreeMap::new(),
             loader,
@@ -104,19 +97,9 @@ impl Context {
         }
     }
 
-    /// Learns where the job's checkpoints are.
-    pub fn set_checkpoints(self: &mut Arc<Self>, Secured { oldest, saved, pending, .. }: Secured) {
-        if self.checkpoints != (oldest, saved, pending) {
-            Arc::make_mut(self).checkpoints = (oldest, saved, pending);
-        }
-    }
-
     /// That of the tasks of one launch.
     pub fn lineage(&self, serial: Serial) -> Lineage {
-        let (oldest, saved, pending) = self.checkpoints;
-        let checkpoint = pending.filter(|&it| it <= serial.block).unwrap_or(saved);
-        let (job, attempt) = (self.incarnation.0, self.assignment.attempt.0);
-        Lineage { job, attempt, began_ms: self.began_ms, serial, oldest, saved, checkpoint }
+        Lineage { job: self.incarnation.0, attempt: self.assignment.attempt.0, serial }
     }
 
     /// Loads the kernel on first use, which may be slow: call it from a core.

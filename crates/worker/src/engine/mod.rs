@@ -434,7 +434,7 @@ impl Engine {
         let fresh =
             || (assignment.job, self.loader.for_job().unwrap_or_else(|| self.loader.clone()));
         let mut loader = self.job_loader.get_or_insert_with(fresh).1.clone();
-        loader.begin_attempt(assignment.attempt.0, &join.undoing, join.umask.as_ref());
+        loader.begin_attempt(assignment.attempt.0, join.published_until, join.umask.as_ref());
         loader.protect_from_set_up(&join.exported_results);
         if let Some(debugging) = join.debugging.clone() {
             loader = Arc::new(stencil_kernels::debug::DebugLoader { inner: loader, debugging });

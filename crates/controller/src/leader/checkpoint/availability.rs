@@ -58,14 +58,6 @@ impl Checkpointer {
         notices.set(Topic::History, self.is_history_full(job).then_some(overfull));
     }
 
-    /// The reason for the user, if the driver `awaits_save` and checkpoints keep failing.
-    pub fn why_wait_is_late(&self, awaits_save: bool) -> Option<&'static str> {
-        (awaits_save && self.is_failing()).then_some(
-            "the driver waits until a checkpoint is saved, since it may then change files that \
-             kernels have read; mend what keeps checkpoints from being saved, and it goes on",
-        )
-    }
-
     /// Logs that there are too few machines, as soon as that is known.
     pub fn check_machines(&mut self, job: &Job, machines: usize, now: Clock, out: &mut Output) {
         let are_few = machines < COPIES && now.has_heard_all();

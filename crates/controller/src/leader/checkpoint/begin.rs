@@ -72,7 +72,6 @@ impl Checkpointer {
             let pauses = schedule.begin(now.ms, may_pause);
             let deadline_ms = if pauses || demand.is_awaited() { 0 } else { QUEUEING_MS };
             inventory.spread(&mut copysets, state_bytes);
-            self.is_for_files = demand.is_for_files;
             // If part of the saved checkpoint is lost, this one inherits nothing.
             let (copysets, is_whole) = (Box::new(copysets), demand.is_saved_lost);
             let above = inventory.highest_id(job.id);

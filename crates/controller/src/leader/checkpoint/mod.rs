@@ -39,8 +39,6 @@ pub(super) struct Checkpointer {
     has_too_few_disks: bool,
     /// Whether its cap held the job back, when that was last observed.
     is_held: bool,
-    /// Whether the latest checkpoint began because input files may change.
-    is_for_files: bool,
     /// Since when the pending checkpoint has lacked only third copies, while the driver waits for it.
     short_since: Option<(CheckpointId, u64)>,
     /// The machines that have each kept a checkpoint from being saved, since one last was.

@@ -77,12 +77,6 @@ impl Checkpointer {
         if is_unreportable && is_history_short && !is_for_export {
             return Err("a part of the job's record is lost, so no driver could continue from it");
         }
-        // A driver may wait in every step, and one checkpoint in each interval has the whole proof.
-        let is_extra = self.is_for_files
-            && job.checkpoints.not_saved.is_none()
-            && job.checkpoints.has_replicated()
-            && job.history_bytes() <= Demand::HISTORY_BYTES_EARLY;
-        let trust_ms = if is_extra { schedule.policy().interval_ms } else { 0 };
         let awaits_holder = job
             .checkpoints
             .risks()
@@ -91,7 +85,7 @@ impl Checkpointer {
             _ if !may_save => None,
             true => inventory.provisional_safety(&job.checkpoints.manifest),
             false if awaits_holder => None,
-            false => self.proof.poll(job, trust_ms, inventory, registry, now.ms, out),
+            false => self.proof.poll(job, inventory, registry, now.ms, out),
         };
         // A long record may take longer to read than any timeout.
         if self.proof.take_progress() && safety.is_none() {
@@ -163,9 +157,6 @@ impl Checkpointer {
         if cap.is_holding() {
             policy += "; the job was held back for this one";
         }
-        if self.is_for_files {
-            policy += "; the driver waited for this one, since kernels may have read files";
-        }
         let saved = Box::new(Acknowledgement {
             checkpoint,
             machines_min,
@@ -175,11 +166,7 @@ impl Checkpointer {
             task_times,
             risks: Some(inventory.risks_of_pending(&job.checkpoints.manifest)),
         });
-        let op = match self.proof.has_read_all() {
-            true => AttemptOp::Acknowledge(saved),
-            false => AttemptOp::AcknowledgeProvisionally(saved),
-        };
-        self.proposal = out.propose_for_attempt(job, op);
+        self.proposal = out.propose_for_attempt(job, AttemptOp::Acknowledge(saved));
         self.acknowledgement = self.proposal;
     }
 

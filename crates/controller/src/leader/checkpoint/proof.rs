@@ -1,16 +1,12 @@
 //! Gathers the evidence that a pending checkpoint may be called saved.
 
-use stencil_checkpoint::{ConfirmationStatus, Inventory, ReplicaConfirmation, Reread, Safety};
+use stencil_checkpoint::{ConfirmationStatus, Inventory, ReplicaConfirmation, Safety};
 use stencil_protocol::node::ToNode;
 use stencil_protocol::{CheckpointId, ConfirmationId, PackId};
 
 use crate::leader::{Output, Registry};
 use crate::state::Job;
 
-/// To read this much of what a checkpoint inherits costs less than its syncs.
-const INHERITED_BYTES_SMALL: u64 = 16 << 20;
-/// It must also inherit so many times what is new, since that takes room beside the saved checkpoint.
-const INHERITED_FACTOR_MIN: u64 = 5;
 /// Once a proof has lasted this long, the holders are told so often to renew their oldest readings.
 const RENEWAL_DELAY_MS: u64 = 16_000;
 const RENEWAL_PERIOD_MS: u64 = 2_000;
@@ -26,9 +22,6 @@ const PACKS_IN_POLL: usize = 16_384;
 pub(super) struct Proof {
     checkpoint: Option<CheckpointId>,
     step: Step,
-    reread: Reread,
-    /// When a proof that read every pack last ended.
-    read_all_at_ms: Option<u64>,
     /// Every page below this has been read for this checkpoint. That stands when a step is undone, so
     /// that a disk with many bad pages does not put one checkpoint off again and again.
     next_page: u64,
@@ -79,11 +72,6 @@ impl Proof {
         matches!(&self.step, Step::Reading { unverified, .. } if unverified.last() == Some(&pack))
     }
 
-    /// Whether the latest proof has read every pack, so that its checkpoint may be called saved.
-    pub fn has_read_all(&self) -> bool {
-        self.reread == Reread::All
-    }
-
     /// Whether more of the record has been read since the last call.
     pub fn take_progress(&mut self) -> bool {
         std::mem::take(&mut self.has_read_on)
@@ -101,13 +89,9 @@ impl Proof {
     }
 
     /// Takes the next step if it can, and is `None` until the evidence is complete.
-    ///
-    /// If inherited packs and pages are most of the checkpoint, and were read within `trust_ms`, they
-    /// are not read again (`journal/cheap-waits.md`).
     pub fn poll(
         &mut self,
         job: &Job,
-        trust_ms: u64,
         inventory: &mut Inventory,
         registry: &Registry,
         now_ms: u64,
@@ -124,19 +108,12 @@ impl Proof {
                         *page = short;
                         return None;
                     }
-                    let Safety { bytes, .. } = inventory.safety(manifest)?;
+                    inventory.safety(manifest)?;
                     // An earlier page may have lost a copy while a later one was waited for.
                     if std::mem::take(page) > 0 {
                         continue;
                     }
-                    let written = inventory.bytes_to_reread(manifest, Reread::Written);
-                    let record =
-                        pages_from(job, 0).count() as u64 * job.history.record.page_bytes();
-                    let is_spared = bytes - written + record
-                        > written.saturating_mul(INHERITED_FACTOR_MIN).max(INHERITED_BYTES_SMALL)
-                        && self.read_all_at_ms.is_some_and(|at_ms| now_ms - at_ms < trust_ms);
-                    self.reread = if is_spared { Reread::Written } else { Reread::All };
-                    let mut unverified = inventory.begin_verification(manifest, self.reread);
+                    let mut unverified = inventory.begin_verification(manifest);
                     let (pages, end_page) = batch_from(job, self.next_page, inventory);
                     unverified.extend(pages);
                     registry.tell_nodes(out, inventory.request_verification(manifest, &unverified));
@@ -164,15 +141,13 @@ impl Proof {
                     None => {
                         self.has_read_on |=
                             std::mem::replace(&mut self.next_page, *end_page) < *end_page;
-                        if self.reread == Reread::All {
-                            (*unverified, *end_page) = batch_from(job, *end_page, inventory);
-                        }
+                        (*unverified, *end_page) = batch_from(job, *end_page, inventory);
                         if !unverified.is_empty() {
                             let requests = inventory.request_verification(manifest, unverified);
                             registry.tell_nodes(out, requests);
                             continue;
                         }
-                        match safety(job, inventory, self.reread) {
+                        match safety(job, inventory) {
                             Some(_) => begin_confirming(job, inventory, registry, out),
                             None => Step::default(),
                         }
@@ -181,12 +156,9 @@ impl Proof {
                 Step::Confirming { call, .. } => match inventory.confirmation_status(call) {
                     ConfirmationStatus::Waiting => return None,
                     ConfirmationStatus::Enough(present)
-                        if let Some(safety) = safety(job, inventory, self.reread) =>
+                        if let Some(safety) = safety(job, inventory) =>
                     {
                         self.step = Step::default();
-                        if self.has_read_all() {
-                            self.read_all_at_ms = Some(now_ms);
-                        }
                         let machines_min = safety.machines_min.min(present);
                         return Some(Safety { machines_min, ..safety });
                     }
@@ -212,10 +184,9 @@ fn begin_confirming(
 }
 
 /// The evidence so far, unless a pack has too few verified copies or a page too few reported ones.
-fn safety(job: &Job, inventory: &Inventory, reread: Reread) -> Option<Safety> {
+fn safety(job: &Job, inventory: &Inventory) -> Option<Safety> {
     let manifest = &job.checkpoints.manifest;
-    let is_whole =
-        inventory.is_verified(manifest, reread) && first_short_page(job, 0, inventory).is_none();
+    let is_whole = inventory.is_verified(manifest) && first_short_page(job, 0, inventory).is_none();
     inventory.safety(manifest).filter(|_| is_whole)
 }
 

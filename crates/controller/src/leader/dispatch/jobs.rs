@@ -149,8 +149,6 @@ impl Leader {
         if let Some(hold) = led.cap.why_held(job) {
             led.notices.set(Topic::Cap, Some(&hold));
         }
-        led.notices
-            .set(Topic::InputFiles, led.checkpoints.why_wait_is_late(led.driver.awaits_save(job)));
         led.driver.report(state, job, &mut led.notices, &self.registry, now, out);
     }
 
@@ -201,7 +199,7 @@ impl Leader {
             is_saved_lost: now.has_heard_all() && inventory.lacks_saved(&job.checkpoints.manifest),
             is_suspending: led.driver.absence().wants_checkpoint(job),
             is_exporting: job.is_export_checkpoint_due(led.driver.conn().is_some(), now.wall_ms),
-            is_for_files: led.driver.wants_checkpoint_for_files(job, now),
+            is_for_files: job.is_ledger_full() || job.owes_save_for_inputs(),
             history_bytes: job.history_bytes_since_base(),
             is_held: cap.is_holding(),
             cap_room_ms: cap.room_ms(),

@@ -46,8 +46,6 @@ struct Session {
     page_reader: PageReader,
     /// The value for which the driver last said that it waits.
     awaited: Option<ValueId>,
-    /// How many statements the driver last said that a checkpoint must hold.
-    awaited_save: StatementId,
     /// The next value to send. Nothing is sent before the driver says.
     watch: Option<ValueId>,
     /// Statements to propose together at the next poll, and the id of the first.
@@ -89,38 +87,6 @@ impl Driver {
         self.session.as_ref().and_then(|it| it.input_check).is_some_and(|it| it.1)
     }
 
-    /// Whether a checkpoint should begin here, since input files may be about to change. A driver that
-    /// is gone may be run again at any moment, and may write those before it opens the job.
-    /// A job that has used very many paths needs one too.
-    pub fn wants_checkpoint_for_files(&self, job: &Job, now: Clock) -> bool {
-        let goal = self.present(now).map_or(job.history.head.statement, |it| it.awaited_save);
-        job.files.inputs() == InputFiles::Changing
-            && job.history.base.statement < goal
-            && goal <= job.run.sequenced.statement
-            || job.is_ledger_full()
-            || job.owes_save_for_inputs()
-    }
-
-    /// Whether the job is saving such work of a driver that is gone, and can do so with no other.
-    pub fn is_saving_for_successor(&self, job: &Job, now: Clock) -> bool {
-        let needs_driver =
-            !job.history.record.withheld().is_empty() || job.checkpoints.lost_pages.is_some();
-        job.files.inputs() == InputFiles::Changing
-            && job.is_running()
-            && job.history.base.statement < job.history.head.statement
-            && self.present(now).is_none()
-            && !(needs_driver || job.history.finished)
-    }
-
-    fn present(&self, now: Clock) -> Option<&Session> {
-        self.session.as_ref().filter(|_| !self.absence.is_silent(now))
-    }
-
-    /// Whether the driver is blocked until a checkpoint is saved.
-    pub fn awaits_save(&self, job: &Job) -> bool {
-        self.session.as_ref().is_some_and(|it| job.history.base.statement < it.awaited_save)
-    }
-
     /// The driver's fetch, until it is answered.
     pub fn fetching(&mut self) -> Option<&mut Fetching> {
         self.session.as_mut()?.fetch.as_mut()
@@ -144,15 +110,11 @@ impl Driver {
         if let Some(earlier) = self.session.replace(Session { conn, key, ..Session::default() }) {
             out.close(earlier.conn);
         }
-        if job.files.inputs() == InputFiles::AwaitDriver && !job.is_driver_catching_up() {
-            out.propose_for_job(job, JobOp::DriverReturned(key));
-        }
         let record = &job.history.record;
         let needs_pages = job.outcome().is_none() && !record.withheld().is_empty();
         let logged = Logged {
             accepted: job.history.head.statement,
             committed: job.committed.statement,
-            saved: job.history.base.statement.max(job.files.ledger().abandoned_save),
             withheld_page: needs_pages.then(|| record.first_withheld_page()),
         };
         let opened = Opened {
@@ -199,17 +161,9 @@ impl Driver {
         let Some(session) = &mut self.session else { return };
         match message {
             FromDriver::Await { value } => session.awaited = Some(value),
-            FromDriver::AwaitSave(statements) => {
-                session.awaited_save = statements;
-                if job.files.inputs() != InputFiles::Changing {
-                    out.propose_for_job(job, JobOp::InputFilesChange);
-                }
-            }
             FromDriver::InputsUnchanged(number) => {
                 session.input_check.iter_mut().for_each(|it| it.1 |= it.0 == number)
             }
-            FromDriver::ReadsFiles if job.reads_files => {}
-            FromDriver::ReadsFiles => _ = out.propose_for_job(job, JobOp::ReadsFiles),
             FromDriver::Watch(value) => (session.watch, session.told) = (Some(value), None),
             FromDriver::Issue(first, mut statements) => {
                 let (start, waiting) = &mut session.issued;
@@ -372,10 +326,6 @@ impl Driver {
             steady_attempt: (!is_repeating).then_some(job.attempt),
             accepted: job.history.head.statement,
             committed: job.committed.statement,
-            saved: match job.files.inputs() {
-                InputFiles::Changing => job.history.base.statement,
-                InputFiles::Unchanged | InputFiles::AwaitDriver => StatementId(0),
-            },
             iterations: job.committed.iteration,
             cores: job.allocation.cores,
             withheld_page: job.history.record.first_withheld_page(),

@@ -2,7 +2,7 @@
 //! is gone, so that it does not keep them for ever.
 
 use stencil_model::StatementId;
-use stencil_protocol::client::{DRIVER_GRACE_DEFAULT_MS, InputFiles};
+use stencil_protocol::client::DRIVER_GRACE_DEFAULT_MS;
 
 use crate::State;
 use crate::leader::{Clock, Output, Proposal};
@@ -22,11 +22,6 @@ pub struct DriverAbsence {
 impl DriverAbsence {
     pub fn on_heard(&mut self, now_ms: u64) {
         (self.heard_ms, self.goal) = (Some(now_ms), None);
-    }
-
-    /// Whether the driver has been silent for as long as a machine that counts as lost.
-    pub fn is_silent(&self, now: Clock) -> bool {
-        self.heard_ms.is_some_and(|heard_ms| now.ms >= heard_ms + now.timeouts.failure_ms())
     }
 
     /// Whether the job is to be suspended as soon as a newer checkpoint is saved.
@@ -119,7 +114,7 @@ impl DriverAbsence {
         may_release: bool,
     ) -> Option<String> {
         let iteration = job.history.base.iteration;
-        if !job.is_running() || !job.run.placed || job.files.inputs() == InputFiles::AwaitDriver {
+        if !job.is_running() || !job.run.placed {
             return Some("it had nothing on workers".into());
         }
         if !may_release {

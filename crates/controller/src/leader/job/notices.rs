@@ -14,7 +14,6 @@ pub enum Topic {
         is_measured: bool,
     },
     History,
-    InputFiles,
     Record,
     Setbacks,
     FirstLaunch,

@@ -415,13 +415,8 @@ impl Ranks {
     }
 
     fn grant(&self, job: &Job, rank: RankId, from: Position, batch: &Batch) -> Grant {
-        let secured = Secured {
-            committed: job.run.committed,
-            saved: job.history.base.record,
-            oldest: job.oldest_mark().record,
-            pending: job.checkpoints.pending.as_ref().map(|it| it.mark.record),
-            is_due_soon: self.expects_checkpoint,
-        };
+        let secured =
+            Secured { committed: job.run.committed, is_due_soon: self.expects_checkpoint };
         batch.grant(job.assignment(rank), from, secured, job.lease(batch))
     }
 
@@ -455,8 +450,7 @@ impl Ranks {
             restore,
             debugging,
             umask: job.spec.umask.clone(),
-            began_ms: job.run.placed_ms,
-            undoing: job.files.ledger().undoing.clone(),
+            published_until: job.files.ledger().undoing.committed,
             exported_results,
         });
         self.tell(id, ToWorker::Join(join), out);

@@ -152,7 +152,6 @@ impl Leader {
         let waits = job.outcome().is_none() && (!job.is_running() || job.allocation.stop.is_some());
         status.reason = waits.then(|| own_reason(job, coordinator, &self.out)).flatten();
         status.traffic = coordinator.traffic(job, &self.out);
-        status.needs_input_files = coordinator.driver.is_saving_for_successor(job, self.now);
         if let Some(policy) =
             coordinator.cap.why_held(job).or_else(|| coordinator.checkpoints.policy(job))
         {

@@ -106,7 +106,7 @@ impl Inquiries {
 /// What a job waits for, if no worker need be asked.
 pub fn own_reason(job: &Job, coordinator: &JobCoordinator, out: &Output) -> Option<String> {
     let JobCoordinator { driver, notices, ranks, cap, .. } = coordinator;
-    let notice = [Topic::Machines, Topic::Workers, Topic::Record, Topic::InputFiles]
+    let notice = [Topic::Machines, Topic::Workers, Topic::Record]
         .into_iter()
         .find_map(|topic| notices.get(topic));
     let clause = match job.outcome() {
@@ -143,9 +143,6 @@ pub fn own_reason(job: &Job, coordinator: &JobCoordinator, out: &Output) -> Opti
         None if ranks.fault().is_some() => "the job is about to roll back".into(),
         None if let Some(why) = cap.why_held(job) => why,
         None if !job.run.batches.is_empty() => return None,
-        None if driver.awaits_save(job) => {
-            "the job waits for a checkpoint, since its driver may then change input files".into()
-        }
         None if driver.conn().is_some() => {
             format!("the job waits for its driver, in iteration {}", job.committed.iteration)
         }

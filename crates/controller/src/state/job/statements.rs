@@ -84,7 +84,6 @@ impl Job {
             newest_point: history.newest_point(),
             origin: self.exports.origin.clone(),
             withheld: history.record.withheld().clone().into(),
-            input_files: self.files.inputs(),
             results: self.results(),
         }
     }

@@ -113,8 +113,7 @@ impl Run {
         if restored.is_none() {
             outbox.push(Action::Restore(assignment, restore));
         }
-        let mut context = Context::new(assignment, incarnation, serial, schema, loader);
-        context.began_ms = join.began_ms;
+        let context = Context::new(assignment, incarnation, serial, schema, loader);
         let context = Arc::new(context);
         let (pool, worker_load) = (Pool::default(), WorkerLoad::new(board.cores() as u32));
         board.open(&context, worker_load, &pool);
@@ -190,7 +189,6 @@ impl Run {
         }
         self.watermark.forget_values_below(grant.values_logged);
         self.watermark.forget_files_before(grant.secured.committed);
-        self.context.set_checkpoints(grant.secured);
         if grant.until > self.granted() {
             self.gate.on_grant(&grant);
             self.watermark.on_grant((self.clock)());

@@ -225,8 +225,7 @@ mod tests {
             restore: Vec::new(),
             debugging: None,
             umask: None,
-            began_ms: 0,
-            undoing: Default::default(),
+            published_until: 0,
             exported_results: Default::default(),
         };
         let (loader, clock) = (Arc::new(Registry::default()), Arc::new(Default::default));

@@ -1,22 +1,75 @@
-//! Checkpoints that a driver waits for, so that it can change the files which kernels have read.
+//! Checkpoints that a job waits for, since an export needs one or its ledger of files is full.
 
-use stencil_model::{
-    Change, Declaration, Dtype, Field, FieldId, Layout, PartitionId, Slice, Statement,
-};
-use stencil_protocol::client::{FromDriver, Reply, Request};
+use stencil_model::files::{FileUse, Version};
+use stencil_model::{PartitionId, Serial};
+use stencil_protocol::client::Exporting;
 use stencil_protocol::status::JobState;
 
 use super::*;
+use crate::state::{AttemptOp, Command, Op};
+
+/// How many statements the job's newest checkpoint holds, be that provisional.
+pub fn saved(world: &World) -> stencil_model::StatementId {
+    world.controller.snapshot().named("job").unwrap().history.base.statement
+}
 
 pub fn is_saved(world: &mut World, driver: &mut Driver, ms: u64) -> bool {
-    world.run(ms);
+    for _ in 0..ms / 100 {
+        world.run(100);
+        world.run_store_requests();
+    }
     driver.listen(world);
-    driver.progress.saved == driver.next()
+    saved(world) == driver.next()
+}
+
+fn commit_a_step(world: &mut World, driver: &mut Driver) {
+    driver.iterate(world, 1);
+    let is_committed = |_| {
+        world.run(100);
+        world.controller.snapshot().named("job").unwrap().committed.statement == driver.next()
+    };
+    assert!((0..300).any(is_committed));
 }
 
 pub fn step_and_ask(world: &mut World, driver: &mut Driver) {
-    driver.iterate(world, 1);
-    driver.say(world, FromDriver::AwaitSave(driver.next()));
+    commit_a_step(world, driver);
+    world.order(|key| super::exports::export(key.0, "/x", Exporting::Once)).unwrap();
+}
+
+/// A task's read of a file, in the last block that is committed.
+pub fn read_of(world: &World, path: &str, found: Version) -> FileUse {
+    let block = world.controller.snapshot().named("job").unwrap().committed.record - 1;
+    FileUse {
+        serial: Serial { block, launch: 0 },
+        kernel: Default::default(),
+        partition: PartitionId(0),
+        path: path.into(),
+        found: Some(found),
+        change: None,
+        left: None,
+        set_up: None,
+        prior: None,
+        is_write_once: true,
+    }
+}
+
+/// Logs that use, which makes the controllers elect a leader.
+pub fn log_use(world: &mut World, driver: &mut Driver, used: FileUse) {
+    let attempt = world.job("job").attempt;
+    let op = AttemptOp::Files(used.serial.block + 1, vec![used]);
+    let op = Op::Attempt { job: JobId(0), attempt, op };
+    world.apply_unproposed(Command { time_ms: world.now_ms, incarnation: <_>::default(), op });
+    world.run(100);
+    driver.connect(world);
+}
+
+/// A long name stands for very many. The first has the ledger forget old ones, and the second fills it.
+pub fn step_and_fill_ledger(world: &mut World, driver: &mut Driver) {
+    commit_a_step(world, driver);
+    for len in [5 << 20, 13 << 20] {
+        let path = format!("/{}-{}", driver.next(), "x".repeat(len));
+        log_use(world, driver, read_of(world, &path, Version::Absent));
+    }
 }
 
 pub fn seldom_saving() -> (World, Driver) {
@@ -24,12 +77,12 @@ pub fn seldom_saving() -> (World, Driver) {
 }
 
 #[test]
-fn a_driver_waits_out_full_disks_and_is_told_why() {
+fn a_job_waits_out_full_disks_and_its_driver_is_told_why() {
     let (mut world, mut driver) = seldom_saving();
     world.machines.iter_mut().for_each(|machine| machine.is_full = true);
-    step_and_ask(&mut world, &mut driver);
+    step_and_fill_ledger(&mut world, &mut driver);
     assert!(!is_saved(&mut world, &mut driver, 120_000));
-    assert!(driver.has_heard("may then change files"));
+    assert!(driver.has_heard("is full"));
     world.machines.iter_mut().for_each(|machine| machine.is_full = false);
     assert!(is_saved(&mut world, &mut driver, 600_000));
 }
@@ -40,8 +93,6 @@ fn a_slow_checkpoint_spares_the_next_no_part_of_its_proof() {
     world.machines[2].unsynced = Some(Vec::new());
     step_and_ask(&mut world, &mut driver);
     assert!(!is_saved(&mut world, &mut driver, 2500));
-    let Reply::Why(why) = world.ask(Request::Why("job".into())) else { panic!() };
-    assert!(why.contains("waits for a checkpoint"), "{why}");
     let late = world.machines[2].unsynced.take().unwrap();
     late.into_iter().for_each(|pack| world.store_pack(2, pack));
     assert!(is_saved(&mut world, &mut driver, 500));
@@ -80,7 +131,7 @@ fn a_saved_checkpoint_is_kept_while_the_job_goes_on_with_provisional_ones() {
 
         fault(&mut world);
         for _ in 0..3 {
-            step_and_ask(&mut world, &mut driver);
+            step_and_fill_ledger(&mut world, &mut driver);
             assert!(is_saved(&mut world, &mut driver, 30_000));
             assert_eq!(world.job("job").checkpoint, first);
             assert!(world.machines[0].packs.is_superset(&packs));
@@ -93,7 +144,7 @@ fn a_saved_checkpoint_is_kept_while_the_job_goes_on_with_provisional_ones() {
         (world.machines[2].is_up, world.machines[2].unsynced) = (false, None);
         world.add_machine();
         world.run(30_000);
-        step_and_ask(&mut world, &mut driver);
+        step_and_fill_ledger(&mut world, &mut driver);
         assert!(is_saved(&mut world, &mut driver, 30_000));
         assert!(world.job("job").checkpoint > first);
         assert!(world.machines[0].packs.is_disjoint(&packs));
@@ -124,52 +175,4 @@ fn a_provisional_checkpoint_is_saved_without_new_work_once_a_third_machine_is_ba
         driver.run(&mut world, 5000);
         driver.finish(&mut world);
     }
-}
-
-#[test]
-fn the_work_of_a_silent_driver_is_saved_before_another_may_begin() {
-    let (mut world, mut driver) = seldom_saving();
-    step_and_ask(&mut world, &mut driver);
-    assert!(is_saved(&mut world, &mut driver, 500));
-    let first = world.job("job").checkpoint;
-    driver.iterate(&mut world, 1);
-    world.run(100);
-    assert!(!world.job("job").needs_input_files);
-
-    world.machines[2].unsynced = Some(Vec::new());
-    world.run(4000);
-    assert!(world.job("job").needs_input_files);
-    let late = world.machines[2].unsynced.take().unwrap();
-    late.into_iter().for_each(|pack| world.store_pack(2, pack));
-    world.run(500);
-    assert!(!world.job("job").needs_input_files && world.job("job").checkpoint > first);
-}
-
-#[test]
-fn large_fields_that_have_not_changed_are_read_again_once_in_each_interval() {
-    let (mut world, mut driver) =
-        running(3, |spec| (spec.checkpoint_every_ms, spec.work_lost_max_ms) = (Some(60_000), None));
-    for machine in &mut world.machines {
-        (machine.pack_bytes, machine.worker.load) = (8 << 20, Some((0, 64 << 20)));
-    }
-    for id in 1..8 {
-        let field = Field::new(format!("depth{id}"), Layout::List(Dtype::F64));
-        let slice = Slice { partition: PartitionId(0), offset: 0, bytes: vec![0; 8].into() };
-        let declare = Statement::Change(Change::Declare(Declaration::Field(field)));
-        driver.issue(&mut world, vec![declare, Statement::Upload(FieldId(id), vec![slice])]);
-    }
-    let mut wait = |world: &mut World| {
-        step_and_ask(world, &mut driver);
-        assert!(is_saved(world, &mut driver, 500));
-        (std::mem::take(&mut world.machines[0].reads), world.job("job").checkpoint)
-    };
-    let (all, first) = wait(&mut world);
-    let packs = world.machines[0].packs.clone();
-    for _ in 0..3 {
-        assert_eq!(wait(&mut world), (all / 8, first));
-        assert!(world.machines[0].packs.is_superset(&packs));
-    }
-
-    driver.run(&mut world, 70_000);
-    assert!(world.machines[0].reads >= all && world.job("job").checkpoint > first);
 }
