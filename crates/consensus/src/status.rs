@@ -1,7 +1,5 @@
 //! A member's view of the cluster, for operators.
 
-use std::fmt;
-
 use crate::Address;
 
 /// What one member knows. It may be out of date; only `Log::confirm` is proof.
@@ -35,14 +33,25 @@ pub enum Role {
 }
 
 /// Why a member does not take full part yet. `Display` gives a sentence for the operator.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, derive_more::Display)]
 pub enum Waiting {
     /// It is blank, and has found no cluster. One forms once these answer and are blank too.
+    #[display("{}", to_form(_0))]
     ToForm(Vec<Address>),
     /// It has restarted, and only these could tell whether its disk is an old copy.
+    #[display(
+        "waiting for {}, or for a leader, to show that this disk is not an old copy; if \
+         that cannot be, and the disk was never restored, start this controller once with --trust-disk",
+        _0.join(", ")
+    )]
     ForControllers(Vec<Address>),
     /// It has restarted, and too few witnesses answer to stand in for the absent controllers,
     /// or to show that an entry which only a learner has was never committed.
+    #[display(
+        "waiting for {} to show that this disk is not an old copy; if that cannot be, and \
+         the disk was never restored, start this controller once with --trust-disk",
+        or_nodes(controllers, machines)
+    )]
     ForWitnesses {
         /// The controllers that have not reported.
         controllers: Vec<Address>,
@@ -50,18 +59,49 @@ pub enum Waiting {
         machines: Vec<String>,
     },
     /// All controllers have reported, and it gives the witnesses on these machines a moment to answer.
+    #[display(
+        "waiting for the nodes on {} to show that this disk is not an old copy; start \
+         them, or after the failure timeout any one witness will do",
+        _0.join(", ")
+    )]
     ForNodes(Vec<String>),
     /// Most controllers have restarted, and none of the witnesses, on these machines, has answered.
+    #[display(
+        "waiting for one of the nodes on {} to show that this disk is not an old copy; if \
+         none can return, and the disk was never restored, start this controller once with \
+         --trust-disk",
+        _0.join(", ")
+    )]
     ForAnyWitness(Vec<String>),
     /// It leads, but no node records its commits.
+    #[display(
+        "waiting for any node to record its commits, and accepts nothing until then; start \
+         one, with --workers 0 if need be"
+    )]
     ForAnyNode,
     /// The witnesses know of entries that only these absent controllers, if any, can have.
+    #[display("{}", for_lost_entries(_0))]
     ForLostEntries(Vec<Address>),
     /// A quorum follows it, but the witnesses on these machines know of commits that its log lacks.
+    #[display(
+        "the nodes on {} witnessed commits that this log lacks, so the controllers were \
+         started on old copies; {PUT_BACK_OR_RECOVER}",
+        _0.join(", ")
+    )]
     Contradicted(Vec<String>),
     /// It holds commits that the others lack, so most disks were old. It keeps its log as it is.
+    #[display(
+        "this log has commits that another controller's lacks, so some were started \
+         on old copies; to go back to this log, run `stencil recover --accept-loss` on it; to \
+         give it up, start this controller on an empty folder"
+    )]
     Diverged,
     /// A quorum follows it, but too few witnesses can record that the others were left out.
+    #[display(
+        "waiting for {}: a commit needs either all controllers or a quorum of witnesses; \
+         if none can return, start the other controllers once with --trust-disk",
+        or_nodes(controllers, machines)
+    )]
     ToRecord {
         /// The controllers that do not answer.
         controllers: Vec<Address>,
@@ -69,24 +109,48 @@ pub enum Waiting {
         machines: Vec<String>,
     },
     /// Most controllers have lost their logs, and only an operator can say to go on without them.
+    #[display("{LOST_LOGS}")]
     ForRecovery,
     /// The same, but some are on copies from before they last joined, and so are no longer voters.
+    #[display("{LOST_VOTERS}")]
     ForLostVoters,
     /// It is to found the cluster anew, once these are running on empty folders.
+    #[display(
+        "waiting for {} to start on an empty folder, with the same list of controllers, to \
+         found the cluster anew; to call that off, delete log/recover and restart",
+        _0.join(", ")
+    )]
     ToRecover(Vec<Address>),
     /// The same, but that would give up commits of which these nodes' machines, or controllers, know.
+    #[display(
+        "recovering from this log would lose commits that another log has ({}); put a newer \
+         folder back, or {ACCEPT_LOSS}",
+        known_to(_0)
+    )]
     ToAcceptLoss(Vec<String>),
     /// The same, but the witnesses on these machines may know of commits that this would give up.
+    #[display(
+        "waiting for the nodes on {} to show that recovering from this log loses no commit; \
+         start them on their own folders, or {ACCEPT_LOSS}",
+        _0.join(", ")
+    )]
     ToRuleOutLoss(Vec<String>),
     /// It lacks entries that another member has, or is not yet a voter.
+    #[display("waiting to copy the log from a leader")]
     ToCatchUp,
     /// The leader knows no member at its address.
+    #[display("this address is not a member; tell the leader which controller it replaces")]
     ToBeAdded,
     /// It, or the member that was replaced, is still excused. So the others cannot spare one of them.
+    #[display(
+        "waiting for the leader to count on all controllers again; until then, stop no other"
+    )]
     ForExcuseToEnd,
     /// All members are blank, but the nodes on these machines know of a log.
+    #[display("{EARLIER_LOG} ({})", known_to(_0))]
     ForEarlierLog(Vec<String>),
     /// These nodes' machines, or controllers, know that the cluster has another log than this one.
+    #[display("{DISPLACED} ({})", known_to(_0))]
     Displaced(Vec<String>),
 }
 
@@ -125,6 +189,32 @@ const DISPLACED: &str = "the cluster has another log, so this one was given up, 
     folders; stop this controller and use the other log's folders, or to give that up for this one, \
     run `stencil recover --accept-loss` on this folder";
 
+fn to_form(absent: &[Address]) -> String {
+    if absent.is_empty() {
+        return "forming a new cluster".into();
+    }
+    format!(
+        "waiting for {} to start with the same list of controllers: a new cluster forms \
+         only when all are present",
+        absent.join(", ")
+    )
+}
+
+fn for_lost_entries(absent: &[Address]) -> String {
+    if absent.is_empty() {
+        return format!(
+            "the witnesses know of commits that no controller has, so this disk is an old copy; \
+         {PUT_BACK_OR_RECOVER}"
+        );
+    }
+    format!(
+        "waiting for {}: the witnesses know of commits that no controller within reach has, \
+         so a disk is an old copy; if those commits are gone for good, run \
+         `stencil recover --accept-loss`",
+        absent.join(", ")
+    )
+}
+
 fn or_nodes(controllers: &[Address], machines: &[String]) -> String {
     match (controllers, machines) {
         (_, []) => controllers.join(", "),
@@ -138,110 +228,4 @@ fn known_to(names: &[String]) -> String {
     let (first, rest) = names.split_at(names.len().min(8));
     let more = if rest.is_empty() { "" } else { " and others" };
     format!("that log is known to {}{more}", first.join(", "))
-}
-
-impl fmt::Display for Waiting {
-    #[allow(clippy::too_many_lines, reason = "it is a table of sentences")]
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::ToForm(absent) if absent.is_empty() => write!(f, "forming a new cluster"),
-            Self::ToForm(absent) => write!(
-                f,
-                "waiting for {} to start with the same list of controllers: a new cluster forms \
-                 only when all are present",
-                absent.join(", ")
-            ),
-            Self::ForControllers(absent) => write!(
-                f,
-                "waiting for {}, or for a leader, to show that this disk is not an old copy; if \
-                 that cannot be, and the disk was never restored, start this controller once with --trust-disk",
-                absent.join(", ")
-            ),
-            Self::ForWitnesses { controllers, machines } => write!(
-                f,
-                "waiting for {} to show that this disk is not an old copy; if that cannot be, and \
-                 the disk was never restored, start this controller once with --trust-disk",
-                or_nodes(controllers, machines)
-            ),
-            Self::ForNodes(machines) => write!(
-                f,
-                "waiting for the nodes on {} to show that this disk is not an old copy; start \
-                 them, or after the failure timeout any one witness will do",
-                machines.join(", ")
-            ),
-            Self::ForAnyWitness(machines) => write!(
-                f,
-                "waiting for one of the nodes on {} to show that this disk is not an old copy; if \
-                 none can return, and the disk was never restored, start this controller once with \
-                 --trust-disk",
-                machines.join(", ")
-            ),
-            Self::ForAnyNode => write!(
-                f,
-                "waiting for any node to record its commits, and accepts nothing until then; start \
-                 one, with --workers 0 if need be"
-            ),
-            Self::ToAcceptLoss(objectors) => write!(
-                f,
-                "recovering from this log would lose commits that another log has ({}); put a newer \
-                 folder back, or {ACCEPT_LOSS}",
-                known_to(objectors)
-            ),
-            Self::ToRuleOutLoss(machines) => write!(
-                f,
-                "waiting for the nodes on {} to show that recovering from this log loses no commit; \
-                 start them on their own folders, or {ACCEPT_LOSS}",
-                machines.join(", ")
-            ),
-            Self::ForLostEntries(absent) if absent.is_empty() => write!(
-                f,
-                "the witnesses know of commits that no controller has, so this disk is an old copy; \
-                 {PUT_BACK_OR_RECOVER}"
-            ),
-            Self::Contradicted(machines) => write!(
-                f,
-                "the nodes on {} witnessed commits that this log lacks, so the controllers were \
-                 started on old copies; {PUT_BACK_OR_RECOVER}",
-                machines.join(", ")
-            ),
-            Self::ForLostEntries(absent) => write!(
-                f,
-                "waiting for {}: the witnesses know of commits that no controller within reach has, \
-                 so a disk is an old copy; if those commits are gone for good, run \
-                 `stencil recover --accept-loss`",
-                absent.join(", ")
-            ),
-            Self::Diverged => write!(
-                f,
-                "this log has commits that another controller's lacks, so some were started \
-                 on old copies; to go back to this log, run `stencil recover --accept-loss` on it; to \
-                 give it up, start this controller on an empty folder"
-            ),
-            Self::ToRecord { controllers, machines } => write!(
-                f,
-                "waiting for {}: a commit needs either all controllers or a quorum of witnesses; \
-                 if none can return, start the other controllers once with --trust-disk",
-                or_nodes(controllers, machines)
-            ),
-            Self::ForRecovery => f.write_str(LOST_LOGS),
-            Self::ForLostVoters => f.write_str(LOST_VOTERS),
-            Self::ToRecover(missing) => write!(
-                f,
-                "waiting for {} to start on an empty folder, with the same list of controllers, to \
-                 found the cluster anew; to call that off, delete log/recover and restart",
-                missing.join(", ")
-            ),
-            Self::ToCatchUp => write!(f, "waiting to copy the log from a leader"),
-            Self::ForExcuseToEnd => write!(
-                f,
-                "waiting for the leader to count on all controllers again; until then, stop no other"
-            ),
-            Self::ForEarlierLog(nodes) => write!(f, "{EARLIER_LOG} ({})", known_to(nodes)),
-            Self::Displaced(objectors) => write!(f, "{DISPLACED} ({})", known_to(objectors)),
-            Self::ToBeAdded => write!(
-                f,
-                "this address is not a member; tell the leader which controller it replaces"
-            ),
-        }
-    }
 }

@@ -192,17 +192,8 @@ pub enum ToNode {
     Heartbeat(u32),
     /// Have the store do this.
     Store(StoreOrder),
-    /// Run the driver of the job with this id and name, unless it is running here already. It is
-    /// told if the job has finished. Any `variables` are those of its first run.
-    StartDriver {
-        job: JobId,
-        incarnation: Incarnation,
-        name: String,
-        driver: Driver,
-        has_finished: bool,
-        umask: Option<stencil_model::files::Umask>,
-        variables: Option<Variables>,
-    },
+    /// Run this driver, unless it is running here already.
+    StartDriver(DriverStart),
     /// Kill this job's driver.
     StopDriver(JobId),
     /// Replace this worker process by a fresh one, unless it has ended. It holds no job.
@@ -294,4 +285,23 @@ pub struct Driver {
     pub files: Vec<(String, Bytes)>,
     /// The program and its arguments.
     pub command: Vec<String>,
+}
+
+/// All that a node needs to run a job's submitted driver.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriverStart {
+    /// The job.
+    pub job: JobId,
+    /// Tells it from any other with that id.
+    pub incarnation: Incarnation,
+    /// Its name.
+    pub name: String,
+    /// What to run.
+    pub driver: Driver,
+    /// Whether the job has finished, which the driver is told.
+    pub has_finished: bool,
+    /// That of the job's user.
+    pub umask: Option<stencil_model::files::Umask>,
+    /// Those of the driver's first run, if it has had one.
+    pub variables: Option<Variables>,
 }

@@ -337,11 +337,6 @@ impl Session {
         self.committed >= Some(self.issued()) && self.steady_attempt.is_some()
     }
 
-    /// The job's attempt, unless its workers are repeating committed statements.
-    pub fn steady_attempt(&self) -> Option<Attempt> {
-        self.steady_attempt
-    }
-
     /// How many statements are logged and not committed, so how much work the cluster has in hand.
     pub fn backlog(&self) -> u64 {
         self.stream.backlog()

@@ -106,38 +106,28 @@ pub async fn recover(
 
 /// The same as [`serve`], on a listener that is bound already.
 pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), ServeError> {
-    let Config {
-        dir,
-        machine,
-        domain,
-        advertise,
-        controllers,
-        access,
-        timeouts,
-        trust_disk,
-        only_joins,
-        starts_afresh,
-        has_witnesses,
-        founding_mark,
-        ..
-    } = config;
+    let Config { dir, machine, advertise, timeouts, trust_disk, has_witnesses, .. } = config;
     let process = Process {
         machine: machine.clone(),
         pid: std::process::id(),
         account: dir.metadata().ok().as_ref().map(std::os::unix::fs::MetadataExt::uid),
         data_dir: dir.display().to_string(),
         address: advertise.clone(),
-        domain,
+        domain: config.domain,
         ..Process::default()
     };
     let thread = LogThread::start()?;
-    let mut config =
-        stencil_consensus::Config::new(dir.join(LOG_FOLDER), advertise, controllers, access);
-    (config.only_joins, config.starts_afresh) = (only_joins, starts_afresh);
+    let (folder, controllers) = (dir.join(LOG_FOLDER), config.controllers);
+    let mut config = stencil_consensus::Config {
+        machine: machine.0,
+        only_joins: config.only_joins,
+        starts_afresh: config.starts_afresh,
+        awaits_node: has_witnesses,
+        founding_mark: config.founding_mark,
+        ..stencil_consensus::Config::new(folder, advertise, controllers, config.access)
+    };
     config.timing.lease = Duration::from_millis(timeouts.leader_lease_ms());
     config.timing.failure = Duration::from_millis(timeouts.failure_ms());
-    (config.machine, config.awaits_node) = (machine.0, has_witnesses);
-    config.founding_mark = founding_mark;
     let mut reopened: Option<Instant> = None;
     loop {
         let (log, updates) = thread.handle.spawn(Log::open(config.clone())).await??;

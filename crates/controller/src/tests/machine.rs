@@ -122,7 +122,7 @@ impl Machine {
                 self.packs.retain(|pack| !packs.contains(pack))
             }
             ToNode::Store(StoreOrder::Renew(..)) => self.renewals += 1,
-            ToNode::StartDriver { job, .. } => _ = self.drivers.insert(job),
+            ToNode::StartDriver(start) => _ = self.drivers.insert(start.job),
             ToNode::StopDriver(job) => _ = self.drivers.remove(&job),
             ToNode::Store(StoreOrder::Request(id, request)) => {
                 if let StoreRequest::Draft(contents, _) = request {

@@ -12,9 +12,8 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use stencil_model::id_type;
 use stencil_protocol::account::Sample;
-use stencil_protocol::environment::Variables;
 use stencil_protocol::node::{
-    Driver, DriverEnd, FromNode, Hello, Printer, StoreOrder, ToNode, WorkerEnd, WorkerProcess,
+    DriverEnd, DriverStart, FromNode, Hello, Printer, StoreOrder, ToNode, WorkerEnd, WorkerProcess,
 };
 use stencil_protocol::{ConfirmationId, Incarnation, JobId, PackId, Term, Timeouts};
 
@@ -68,15 +67,7 @@ pub enum Action {
     /// Pass an order to the store.
     Store(StoreOrder),
     /// Run the driver of the job with this id and name, and call [`Node::on_driver_ended`] in the end.
-    StartDriver {
-        job: JobId,
-        incarnation: Incarnation,
-        name: String,
-        driver: Driver,
-        has_finished: bool,
-        umask: Option<stencil_model::files::Umask>,
-        variables: Option<Variables>,
-    },
+    StartDriver(DriverStart),
     /// Kill this job's driver, and do not report its end.
     StopDriver(JobId),
     /// End this process, and with it the workers and drivers.
@@ -250,25 +241,9 @@ impl Node {
                 actions.push_back(Action::Store(StoreOrder::Confirm(self.last_check)));
             }
             ToNode::Store(order) => actions.push_back(Action::Store(order)),
-            ToNode::StartDriver {
-                job,
-                incarnation,
-                name,
-                driver,
-                has_finished,
-                umask,
-                variables,
-            } => {
-                if self.drivers.start(job) {
-                    actions.push_back(Action::StartDriver {
-                        job,
-                        incarnation,
-                        name,
-                        driver,
-                        has_finished,
-                        umask,
-                        variables,
-                    });
+            ToNode::StartDriver(start) => {
+                if self.drivers.start(start.job) {
+                    actions.push_back(Action::StartDriver(start));
                 }
             }
             ToNode::RestartWorker(incarnation) => {

@@ -2,6 +2,8 @@
 
 use stencil_protocol::MachineName;
 
+use stencil_protocol::node::Driver;
+
 use super::*;
 
 const CONTROLLERS: [&str; 3] = ["a:1", "b:1", "c:1"];
@@ -263,14 +265,16 @@ fn a_crash_with_no_leader_is_reported_to_the_next() {
 
 #[test]
 fn a_driver_that_lost_the_cluster_is_run_again() {
-    let start = || ToNode::StartDriver {
-        job: JobId(1),
-        incarnation: Incarnation(7),
-        name: "j".into(),
-        driver: Driver { files: vec![], command: vec![] },
-        has_finished: false,
-        umask: None,
-        variables: None,
+    let start = || {
+        ToNode::StartDriver(DriverStart {
+            job: JobId(1),
+            incarnation: Incarnation(7),
+            name: "j".into(),
+            driver: Driver { files: vec![], command: vec![] },
+            has_finished: false,
+            umask: None,
+            variables: None,
+        })
     };
     let refused = DriverEnd::Exited(3, String::new());
     let report = |end| [Action::Send(CallId(0), FromNode::DriverEnded(JobId(1), end))];
@@ -303,7 +307,7 @@ fn a_new_leader_hears_of_a_driver_that_ended_since_its_hello() {
     let incarnation = Incarnation(7);
     rig.hear(
         0,
-        ToNode::StartDriver {
+        ToNode::StartDriver(DriverStart {
             job: JobId(1),
             incarnation,
             name: "j".into(),
@@ -311,7 +315,7 @@ fn a_new_leader_hears_of_a_driver_that_ended_since_its_hello() {
             has_finished: false,
             umask: None,
             variables: None,
-        },
+        }),
     );
     assert!(rig.pass(1100).contains(&Action::Greet(CallId(1))));
     rig.node.on_driver_ended(JobId(1), DriverEnd::Killed);

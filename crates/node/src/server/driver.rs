@@ -12,11 +12,9 @@ use std::time::Duration;
 
 use rustix::io::Errno;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use stencil_model::files::Umask;
 use stencil_net::{Access, Role};
-use stencil_protocol::environment::Variables;
-use stencil_protocol::node::{Driver, DriverEnd, DriverRefusal, Printer};
-use stencil_protocol::{Incarnation, JobId};
+use stencil_protocol::Incarnation;
+use stencil_protocol::node::{Driver, DriverEnd, DriverRefusal, DriverStart, Printer};
 use tokio::process::{Child, Command};
 
 use super::refusals::Refusals;
@@ -33,27 +31,18 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 const DISK_WAIT: Duration = Duration::from_secs(15);
 
 /// Runs the driver and reports its end. Dropping this kills the driver and all that it started.
-pub(super) async fn run(
-    shared: Arc<Shared>,
-    (job, incarnation): (JobId, Incarnation),
-    name: String,
-    driver: Driver,
-    has_finished: bool,
-    setting: (Option<Umask>, Option<Variables>),
-    controllers: Vec<String>,
-) {
-    let program = driver.command.first().cloned().unwrap_or_default();
-    let end = live(&shared, (job, incarnation), &name, driver, has_finished, setting, controllers)
-        .await
-        .unwrap_or_else(|error| {
-            tracing::error!(job = name, %error, "cannot run a driver");
-            let why = format!("cannot run `{program}` on {}: {error}", shared.config.machine);
-            if is_machines_fault(&error) {
-                DriverEnd::NoRoom
-            } else {
-                DriverEnd::Exited(BAD_INPUT, why)
-            }
-        });
+pub(super) async fn run(shared: Arc<Shared>, start: DriverStart, controllers: Vec<String>) {
+    let (job, name) = (start.job, start.name.clone());
+    let program = start.driver.command.first().cloned().unwrap_or_default();
+    let end = live(&shared, start, controllers).await.unwrap_or_else(|error| {
+        tracing::error!(job = name, %error, "cannot run a driver");
+        let why = format!("cannot run `{program}` on {}: {error}", shared.config.machine);
+        if is_machines_fault(&error) {
+            DriverEnd::NoRoom
+        } else {
+            DriverEnd::Exited(BAD_INPUT, why)
+        }
+    });
     if !matches!(end, DriverEnd::Exited(..)) {
         tokio::time::sleep(RETRY_DELAY).await;
     }
@@ -74,13 +63,10 @@ fn is_machines_fault(error: &io::Error) -> bool {
 
 async fn live(
     shared: &Arc<Shared>,
-    (job, incarnation): (JobId, Incarnation),
-    name: &str,
-    driver: Driver,
-    has_finished: bool,
-    (umask, variables): (Option<Umask>, Option<Variables>),
+    start: DriverStart,
     controllers: Vec<String>,
 ) -> io::Result<DriverEnd> {
+    let DriverStart { job, incarnation, name, driver, has_finished, umask, variables } = start;
     let home = shared.config.data_dir.join("drivers").join(job.to_string());
     let mut command = command(&shared.config, &driver.command, has_finished)?;
     if let Some(mut variables) = variables {
@@ -125,7 +111,7 @@ async fn live(
         })
     };
     command.current_dir(home.join("work")).env("STENCIL_OWN_FOLDER", home.join("work"));
-    command.env("STENCIL_CLUSTER", home.join("cluster")).env("STENCIL_JOB", name);
+    command.env("STENCIL_CLUSTER", home.join("cluster")).env("STENCIL_JOB", &name);
     command.env("STENCIL_SUBMISSION", format!("{job}@{}", shared.config.machine));
     // The processes of one run settle among themselves which of them takes the name.
     command.env("STENCIL_JOB_FAMILY", format!("{}:{name}", RandomState::new().hash_one(job.0)));

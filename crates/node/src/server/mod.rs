@@ -177,25 +177,8 @@ impl Server {
             Action::InspectWorker(index) => self.workers[&index].inspect(),
             Action::KillWorker(index) => self.workers[&index].kill(),
             Action::Store(order) => self.store.obey(order),
-            Action::StartDriver {
-                job,
-                incarnation,
-                name,
-                driver,
-                has_finished,
-                umask,
-                variables,
-            } => {
-                let (id, controllers) = ((job, incarnation), self.node.controllers());
-                let run = driver::run(
-                    shared(),
-                    id,
-                    name,
-                    driver,
-                    has_finished,
-                    (umask, variables),
-                    controllers,
-                );
+            Action::StartDriver(start) => {
+                let (job, run) = (start.job, driver::run(shared(), start, self.node.controllers()));
                 self.drivers.insert(job, Task::spawn(run));
             }
             Action::StopDriver(job) => drop(self.drivers.remove(&job)),

@@ -115,13 +115,6 @@ impl Description {
         lines.filter_map(|it| it.strip_prefix(REWRITTEN)).collect()
     }
 
-    /// The paths of which it says what its tasks had found there.
-    pub fn paths_read_by_tasks(&self) -> impl Iterator<Item = &str> {
-        let lines = self.kernels.get(LOAD_KERNEL).into_iter().flatten();
-        let lines = lines.filter(|it| !(it.starts_with(RESULT) || it.starts_with(WRITTEN_TO)));
-        lines.filter_map(|it| it.get(it.find('/')?..))
-    }
-
     /// Those that the launches of its set-up wrote too.
     pub fn results_of_set_up(&self) -> ExportedResults {
         let lines = self.kernels.get(LOAD_KERNEL).into_iter();

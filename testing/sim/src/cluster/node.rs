@@ -172,7 +172,7 @@ impl World {
                 self.use_store(pid, |store| store.confirm(id))
             }
             Action::Store(StoreOrder::Delete(packs)) => self.delete_packs(pid, packs),
-            Action::StartDriver { job, name, .. } => {
+            Action::StartDriver(stencil_protocol::node::DriverStart { job, name, .. }) => {
                 let driver = self.start_driver(&name, Some((pid, job)));
                 self.node(pid).drivers.insert(job, driver);
             }

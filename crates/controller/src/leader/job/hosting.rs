@@ -117,7 +117,7 @@ impl Hosting {
             && drivers.insert(job.id)
         {
             self.started_after = job.drivers.key;
-            let start = ToNode::StartDriver {
+            let start = stencil_protocol::node::DriverStart {
                 job: job.id,
                 incarnation: job.incarnation,
                 name: job.spec.name.clone(),
@@ -126,7 +126,7 @@ impl Hosting {
                 umask: job.spec.umask.clone(),
                 variables: first_variables(job),
             };
-            out.tell_node(conn, start);
+            out.tell_node(conn, ToNode::StartDriver(start));
         }
     }
 
