@@ -1,5 +1,7 @@
 //! Which machines hold the copies of each machine's data.
 
+mod testing;
+
 use std::iter::repeat;
 use std::net::SocketAddr;
 
@@ -171,12 +173,6 @@ impl Copysets {
     /// Whether this machine is on the ring.
     pub(crate) fn has(&self, machine: &MachineName) -> bool {
         self.ring[self.position(machine)].0 == *machine
-    }
-
-    /// The sets that may hold `owner`'s data. The first begins with `owner` itself, if it is on the ring.
-    pub fn of(&self, owner: &MachineName) -> Vec<Vec<&Holder>> {
-        let holders = |set: Vec<u32>| set.into_iter().map(|it| &self.ring[it as usize]).collect();
-        self.sets_at(self.position(owner)).into_iter().map(holders).collect()
     }
 
     /// The machines of those sets, and each set as a choice among them.

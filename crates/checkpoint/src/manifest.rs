@@ -1,5 +1,7 @@
 //! Which packs make up a job's checkpoint.
 
+mod testing;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -523,20 +525,6 @@ impl Manifest {
         let job = self.job;
         let shards = (0..self.cut(checkpoint, field).shard_count() as u32).map(ShardId);
         shards.map(move |shard| PackId { job, checkpoint, shard, field })
-    }
-
-    /// The first of its invariants that does not hold.
-    pub fn broken_invariant(&self) -> Option<&'static str> {
-        if !self.cuts.keys().eq(&self.used_checkpoints()) {
-            return Some("a manifest knows the shards of exactly the checkpoints that it uses");
-        }
-        if self.saved_fields().count() != BTreeSet::from_iter(self.saved_fields()).len() {
-            return Some("each saved field is in one bundle");
-        }
-        let is_ordered = self.sources.values().all(|&id| Some(id) <= self.saved)
-            && self.pending().is_none_or(|id| self.saved < Some(id))
-            && self.saved.max(self.pending()) < Some(self.next);
-        (!is_ordered).then_some("checkpoint ids rise from inherited to saved, pending and next")
     }
 
     /// The machines that were given this pack. Empty if it is not in use.

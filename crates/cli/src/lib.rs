@@ -42,7 +42,7 @@ pub use private::private_folder;
 pub use program::Program;
 pub use stencil_checkpoint::export;
 pub use stencil_model::Registry;
-use target::{ClusterArg, JobCluster, Target};
+use target::{ClusterArg, Target};
 
 /// Runs the command line `args`, whose first word is the program's name, and returns the exit code.
 /// Workers get `kernels` beside the built-in ones.

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use stencil_client::Cluster;
 
-use crate::{Context, Result, Shape, TemporaryCluster};
+use crate::{Context, Result, Shape};
 
 /// Names a cluster that must exist.
 #[derive(Clone, Debug, clap::Args)]
@@ -36,26 +36,7 @@ pub(crate) struct Target {
     pub shape: Shape,
 }
 
-/// The cluster that a job runs on.
-pub(crate) enum JobCluster {
-    /// One that was running already.
-    Existing(PathBuf),
-    /// One that ends when this is dropped.
-    Temporary(TemporaryCluster),
-}
-
 impl Target {
-    /// Finds or starts the cluster. `None` means the reference run.
-    pub fn open(&self, context: &Context) -> Result<Option<JobCluster>> {
-        if self.reference {
-            return Ok(None);
-        }
-        Ok(Some(match self.running_cluster(context) {
-            Some(folder) => JobCluster::Existing(folder.into()),
-            None => JobCluster::Temporary(TemporaryCluster::start(&context.program, &self.shape)?),
-        }))
-    }
-
     /// The folder of the running cluster to use, if any. A typed size outranks a cluster that came
     /// from the environment or the config file, and the user is told so.
     pub fn running_cluster(&self, context: &Context) -> Option<&Path> {
@@ -69,15 +50,5 @@ impl Target {
             folder.display()
         ));
         None
-    }
-}
-
-impl JobCluster {
-    /// The folder that holds what a client needs.
-    pub fn folder(&self) -> &Path {
-        match self {
-            Self::Existing(folder) => folder,
-            Self::Temporary(cluster) => cluster.folder(),
-        }
     }
 }

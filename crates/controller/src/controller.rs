@@ -1,12 +1,14 @@
 //! One controller, free of I/O.
 
+mod testing;
+
 use std::collections::{BTreeSet, VecDeque};
 
 use stencil_protocol::client::{FromDriver, Refusal, Reply, Request};
 use stencil_protocol::node::{FromNode, ToNode};
-use stencil_protocol::status::{Event, Process};
+use stencil_protocol::status::Process;
 use stencil_protocol::worker::{FromWorker, ToWorker};
-use stencil_protocol::{CheckpointId, Incarnation, JobId, Term, Timeouts};
+use stencil_protocol::{Incarnation, Term, Timeouts};
 
 use crate::decisions::DecisionLog;
 use crate::leader::{self, Leader};
@@ -47,13 +49,6 @@ impl Controller {
         Self { timeouts, ..self }
     }
 
-    /// Sends grants down the reduction tree in jobs with at least this many ranks. The simulator's
-    /// jobs are small, and would never reach the default.
-    #[must_use]
-    pub fn with_relay_from(self, ranks: usize) -> Self {
-        Self { relay_from: Some(ranks), ..self }
-    }
-
     /// Sets the time for the calls that follow, and runs what is due.
     pub fn on_tick(&mut self, now: Now) {
         self.now = now;
@@ -75,22 +70,6 @@ impl Controller {
     /// The state as of the commands so far. It is quick, so that encoding can be done elsewhere.
     pub fn snapshot(&self) -> State {
         self.state.clone()
-    }
-
-    /// The first invariant that does not hold, for tests to call after each command.
-    pub fn broken_invariant(&self) -> Option<&'static str> {
-        let in_state = self.state.live.values().find_map(|job| job.broken_invariant(&self.state));
-        in_state.or_else(|| self.leader.as_ref()?.broken_invariant(&self.state))
-    }
-
-    /// The checkpoint to which a job would roll back, be it only provisional, for tests.
-    pub fn rollback_target(&self, job: JobId) -> Option<(CheckpointId, stencil_model::Iteration)> {
-        self.state.job(job)?.checkpoints.saved.as_ref().map(|it| (it.id, it.mark.iteration))
-    }
-
-    /// A job's events from this index on, as far as this controller has applied the log.
-    pub fn events(&self, job: JobId, from: u64) -> Vec<Event> {
-        self.state.job(job).map_or_else(Vec::new, |job| job.events.since(from))
     }
 
     /// Replaces the state by a snapshot.

@@ -135,20 +135,24 @@ impl Connection {
 }
 
 #[cfg(test)]
-impl Connection {
-    /// Sets the longest payload that this end sends or receives.
-    pub(crate) fn set_frame_limit(&mut self, bytes: usize) {
-        self.sender.limit = bytes;
-        self.receiver.deframer.limit = bytes;
-    }
+mod testing {
+    use super::*;
 
-    /// See [`Sender::queue`].
-    pub(crate) fn queue(&mut self, frame: crate::Frame) -> Result<(), Error> {
-        self.sender.queue(frame)
-    }
+    impl Connection {
+        /// Sets the longest payload that this end sends or receives.
+        pub(crate) fn set_frame_limit(&mut self, bytes: usize) {
+            self.sender.limit = bytes;
+            self.receiver.deframer.limit = bytes;
+        }
 
-    /// See [`Sender::flush`].
-    pub(crate) async fn flush(&mut self) -> Result<(), Error> {
-        self.sender.flush().await
+        /// See [`Sender::queue`].
+        pub(crate) fn queue(&mut self, frame: crate::Frame) -> Result<(), Error> {
+            self.sender.queue(frame)
+        }
+
+        /// See [`Sender::flush`].
+        pub(crate) async fn flush(&mut self) -> Result<(), Error> {
+            self.sender.flush().await
+        }
     }
 }

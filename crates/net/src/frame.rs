@@ -27,12 +27,6 @@ impl Frame {
         Self::seal(postcard::to_extend(message, vec![0; HEADER_BYTES]).map_err(Error::Encode)?)
     }
 
-    /// Copies a payload for [`Connection::recv_bytes`](crate::Connection::recv_bytes).
-    #[cfg(test)]
-    pub(crate) fn from_bytes(payload: &[u8]) -> Result<Self, Error> {
-        Self::seal([&[0; HEADER_BYTES], payload].concat())
-    }
-
     /// Decodes a payload, which must hold one `T` and nothing more.
     pub fn decode<T: DeserializeOwned>(payload: &[u8]) -> Result<T, Error> {
         match postcard::take_from_bytes(payload).map_err(Error::Decode)? {
@@ -146,5 +140,17 @@ pub(crate) fn recycle(buffer: &mut Vec<u8>) {
     buffer.clear();
     if buffer.capacity() > SPARE_BYTES_MAX {
         *buffer = Vec::new();
+    }
+}
+
+#[cfg(test)]
+mod testing {
+    use super::*;
+
+    impl Frame {
+        /// Copies a payload for [`Connection::recv_bytes`](crate::Connection::recv_bytes).
+        pub(crate) fn from_bytes(payload: &[u8]) -> Result<Self, Error> {
+            Self::seal([&[0; HEADER_BYTES], payload].concat())
+        }
     }
 }

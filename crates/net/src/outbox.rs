@@ -87,12 +87,6 @@ impl Outbox {
         }
     }
 
-    /// Bytes pushed and not yet handed to the operating system.
-    #[cfg(test)]
-    pub(crate) fn backlog(&self) -> usize {
-        self.shared.backlog.load(Relaxed)
-    }
-
     /// Whether the outbox overflowed, failed to write or was closed.
     pub fn is_closed(&self) -> bool {
         self.shared.closed.load(Relaxed)
@@ -121,4 +115,16 @@ async fn write(
         shared.backlog.fetch_sub(bytes, Relaxed);
     }
     sender.finish().await
+}
+
+#[cfg(test)]
+mod testing {
+    use super::*;
+
+    impl Outbox {
+        /// Bytes pushed and not yet handed to the operating system.
+        pub(crate) fn backlog(&self) -> usize {
+            self.shared.backlog.load(Relaxed)
+        }
+    }
 }

@@ -56,11 +56,6 @@ impl ReadBack {
     pub(crate) fn renewed(self) -> Self {
         Self { ended: Instant::now(), ..self }
     }
-
-    #[cfg(test)]
-    pub(crate) fn aged(self, seconds: u64) -> Self {
-        Self { ended: self.ended - Duration::from_secs(seconds), ..self }
-    }
 }
 
 /// A reading that has found no fault so far.
@@ -143,5 +138,11 @@ mod tests {
         assert!(!aged(TRUST_MAX).vouches_for(&file));
         file.write_all_at(&[7], 0).unwrap();
         assert!(!aged(Duration::ZERO).vouches_for(&file));
+    }
+
+    impl ReadBack {
+        pub(crate) fn aged(self, seconds: u64) -> Self {
+            Self { ended: self.ended - Duration::from_secs(seconds), ..self }
+        }
     }
 }

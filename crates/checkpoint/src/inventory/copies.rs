@@ -1,5 +1,7 @@
 //! The holders of each pack, indexed for the questions that are asked often.
 
+mod testing;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
@@ -78,21 +80,6 @@ impl Copies {
     /// The disconnected machines that were last seen with any of these packs.
     pub fn away_with(&self, packs: &BTreeSet<PackId>) -> impl Iterator<Item = &MachineName> {
         self.away.iter().filter(|(_, held)| !held.is_disjoint(packs)).map(|(name, _)| name)
-    }
-
-    /// Every copy, unless the indexes disagree with them.
-    pub fn checked(&self) -> Option<BTreeSet<(PackId, &MachineName)>> {
-        let (mut all, mut short) = (BTreeSet::new(), BTreeSet::new());
-        for (&(job, checkpoint, field), group) in &self.groups {
-            let before = short.len();
-            for (&shard, entry) in &group.packs {
-                let pack = PackId { job, checkpoint, shard, field };
-                all.extend(entry.holders.iter().map(|holder| (pack, holder)));
-                short.extend((entry.holders.len() < COPIES).then_some(pack));
-            }
-            (group.full + short.len() - before == group.packs.len()).then_some(())?;
-        }
-        short.iter().eq(self.short.keys()).then_some(all)
     }
 
     pub fn add(&mut self, pack: PackId, bytes: u64, holder: &MachineName, repair_at_ms: u64) {

@@ -375,16 +375,6 @@ impl Inventory {
         std::mem::take(&mut self.repaired).into_iter().collect()
     }
 
-    /// The first invariant that does not hold, for tests. It costs O(copies).
-    pub fn broken_invariant(&self) -> Option<&'static str> {
-        let listed = self
-            .machines
-            .iter()
-            .flat_map(|(name, it)| it.packs.iter().map(move |&pack| (pack, name)));
-        let agrees = self.copies.checked().is_some_and(|copies| copies == listed.collect());
-        (!agrees).then_some("the copies and their indexes are those that connected machines list")
-    }
-
     /// The connected machines that hold this pack.
     pub(crate) fn holders(&self, pack: PackId) -> impl Iterator<Item = &MachineName> {
         self.copies.get(pack).into_iter().flat_map(|entry| &entry.holders)

@@ -27,20 +27,13 @@ const LATE_CONNECTION_LIFE: Duration = Duration::from_secs(4);
 const SLOWEST_BYTES_PER_S: f64 = 2e6;
 const CHUNK_BYTES: usize = 1 << 20;
 
-/// How long a test holds back each request to an address, and each reply from it.
-#[cfg(test)]
-type Delay = (Address, [Duration; 2]);
-
 #[derive(Clone)]
 pub(crate) struct Dialer {
     access: Access,
     /// The connections that were made too late for their calls, and when, oldest first.
     late: Arc<Mutex<Vec<(Address, Instant, Connection)>>>,
-    /// The addresses to which a test has cut the network.
     #[cfg(test)]
-    pub cut: Arc<Mutex<Vec<Address>>>,
-    #[cfg(test)]
-    pub delays: Arc<Mutex<Vec<Delay>>>,
+    pub faults: Arc<crate::tests::LinkFaults>,
 }
 
 impl Dialer {
@@ -49,9 +42,7 @@ impl Dialer {
             access,
             late: Default::default(),
             #[cfg(test)]
-            cut: Default::default(),
-            #[cfg(test)]
-            delays: Default::default(),
+            faults: Default::default(),
         }
     }
 
@@ -81,7 +72,7 @@ impl Dialer {
 
     async fn dial(&self, address: &Address) -> Result<Connection, stencil_net::Error> {
         #[cfg(test)]
-        self.delay(address, |[there, back]| 3 * (there + back)).await;
+        let _ = self.faults.delay(address, |[there, back]| 3 * (there + back)).await;
         stencil_net::connect(address, &self.access, Service::Raft).await
     }
 
@@ -90,14 +81,6 @@ impl Dialer {
         late.retain(|(_, made, _)| made.elapsed() < LATE_CONNECTION_LIFE);
         let newest = late.iter().rposition(|(to, ..)| to == address)?;
         Some(late.remove(newest).2)
-    }
-
-    #[cfg(test)]
-    async fn delay(&self, address: &Address, share: fn([Duration; 2]) -> Duration) {
-        let found = self.delays.lock().iter().find(|it| it.0 == *address).cloned();
-        if let Some((_, delays)) = found {
-            tokio::time::sleep(share(delays)).await;
-        }
     }
 }
 
@@ -140,13 +123,13 @@ impl Link {
 
     async fn send(&mut self, request: &Request, bytes: usize) -> io::Result<Connection> {
         #[cfg(test)]
-        within(TIMEOUT, self.uncut()).await?;
+        within(TIMEOUT, self.dialer.faults.uncut(&self.address)).await?;
         let mut connection = match self.idle.take() {
             Some(connection) => connection,
             None => self.dialer.connect(&self.address).await?,
         };
         #[cfg(test)]
-        self.delay(|[there, _]| there).await?;
+        self.dialer.faults.delay(&self.address, |[there, _]| there).await?;
         within(TIMEOUT + transfer_time(bytes), connection.send(request)).await?;
         Ok(connection)
     }
@@ -158,25 +141,11 @@ impl Link {
     ) -> io::Result<R> {
         let reply = within(timeout, connection.recv()).await?;
         #[cfg(test)]
-        within(timeout, self.delay(|[_, back]| back)).await?;
+        within(timeout, self.dialer.faults.delay(&self.address, |[_, back]| back)).await?;
         #[cfg(test)]
-        within(TIMEOUT, self.uncut()).await?;
+        within(TIMEOUT, self.dialer.faults.uncut(&self.address)).await?;
         self.idle = Some(connection);
         Ok(reply)
-    }
-
-    #[cfg(test)]
-    async fn delay(&mut self, share: fn([Duration; 2]) -> Duration) -> io::Result<()> {
-        self.dialer.delay(&self.address, share).await;
-        Ok(())
-    }
-
-    #[cfg(test)]
-    async fn uncut(&mut self) -> io::Result<()> {
-        while self.dialer.cut.lock().contains(&self.address) {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-        Ok(())
     }
 }
 

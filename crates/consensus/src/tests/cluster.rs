@@ -192,7 +192,7 @@ impl Cluster {
     pub fn delay(&self, a: usize, b: usize, [from_a, from_b]: [u64; 2]) {
         for (from, to, delays) in [(a, b, [from_a, from_b]), (b, a, [from_b, from_a])] {
             let delay = (self.address(to), delays.map(Duration::from_millis));
-            self.log(from).member.dialer.delays.lock().insert(0, delay);
+            self.log(from).member.dialer.faults.delays.lock().insert(0, delay);
         }
     }
 
@@ -213,7 +213,8 @@ impl Cluster {
     fn apply_cuts(&self) {
         for i in self.up() {
             let cut = self.cuts.iter().filter(|(from, _)| *from == i);
-            *self.log(i).member.dialer.cut.lock() = cut.map(|&(_, to)| self.address(to)).collect();
+            *self.log(i).member.dialer.faults.cut.lock() =
+                cut.map(|&(_, to)| self.address(to)).collect();
         }
     }
 

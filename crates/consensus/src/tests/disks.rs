@@ -283,7 +283,7 @@ async fn an_old_disk_elects_nobody_who_lacks_what_its_witness_reported() {
     let (a, b, c, x) = forget_a_commit(&mut cluster).await;
     // A answers B's questions, but cannot send entries to anyone.
     cluster.start(b).await;
-    cluster.log(b).member.dialer.cut.lock().clear();
+    cluster.log(b).member.dialer.faults.cut.lock().clear();
     wait_until_waiting(&cluster, b, Waiting::ToCatchUp).await;
     cluster.stop(a).await;
     wait_until_waiting(&cluster, b, Waiting::ForControllers(vec![cluster.address(a)])).await;

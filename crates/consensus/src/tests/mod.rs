@@ -4,6 +4,7 @@ mod admission;
 mod chaos;
 mod cluster;
 mod disks;
+mod link_faults;
 mod lost_commits;
 mod node;
 mod old_majorities;
@@ -13,6 +14,8 @@ mod replication;
 mod slow_links;
 mod storage;
 mod witnesses;
+
+pub(crate) use self::link_faults::LinkFaults;
 
 /// A member whose folder has this file syncs slowly.
 const SLOW_DISK: &str = "slow";

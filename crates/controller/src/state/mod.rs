@@ -4,7 +4,6 @@
 
 mod command;
 mod failures;
-mod invariants;
 mod job;
 mod job_ids;
 mod keys;
@@ -12,6 +11,7 @@ mod made_names;
 mod parts;
 mod requests;
 mod shelf;
+mod testing;
 mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

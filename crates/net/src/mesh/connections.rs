@@ -127,12 +127,6 @@ impl MeshConnections {
         false
     }
 
-    /// Ends every connection, as a reset from the network would.
-    #[cfg(test)]
-    pub fn sever_all(&self) {
-        self.all.values().for_each(|connection| connection.wire.shut_down());
-    }
-
     fn add(
         &mut self,
         token: Token,
@@ -264,4 +258,16 @@ impl MeshConnections {
 /// Whether another connection may do better. A peer that talks nonsense or refuses us would not.
 fn is_transient(error: &Error) -> bool {
     matches!(error, Error::Closed | Error::Io(_) | Error::TimedOut(_))
+}
+
+#[cfg(test)]
+mod testing {
+    use super::*;
+
+    impl MeshConnections {
+        /// Ends every connection, as a reset from the network would.
+        pub fn sever_all(&self) {
+            self.all.values().for_each(|connection| connection.wire.shut_down());
+        }
+    }
 }

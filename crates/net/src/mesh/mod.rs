@@ -143,30 +143,6 @@ impl Mesh {
         self.poller.lock().poll(timeout, on_event);
     }
 
-    /// Like [`Self::poll`], but returns false at once if another thread is polling.
-    #[cfg(test)]
-    pub(crate) fn try_poll(
-        &self,
-        timeout: Option<Duration>,
-        on_event: &mut impl FnMut(Event<'_>),
-    ) -> bool {
-        self.poller.try_lock().map(|mut poller| poller.poll(timeout, on_event)).is_some()
-    }
-
-    /// Ends every connection. Another thread may be polling.
-    #[cfg(test)]
-    pub(crate) fn sever_all(&self) {
-        // One thread must wait for the lock while another wakes the poll. If one did both in turn,
-        // a poll that shares its CPU could be asleep again before each wait began.
-        std::thread::scope(|scope| {
-            let severing = scope.spawn(|| self.poller.lock().connections().sever_all());
-            while !severing.is_finished() {
-                self.wake();
-                std::thread::sleep(Duration::from_millis(1));
-            }
-        });
-    }
-
     /// Makes the poll that is waiting return, or the next one if none is.
     pub fn wake(&self) {
         self.state.notices.wake();
@@ -177,6 +153,35 @@ impl Drop for Mesh {
     fn drop(&mut self) {
         for link in self.state.forget_all() {
             link.close();
+        }
+    }
+}
+
+#[cfg(test)]
+mod testing {
+    use super::*;
+
+    impl Mesh {
+        /// Like [`Self::poll`], but returns false at once if another thread is polling.
+        pub(crate) fn try_poll(
+            &self,
+            timeout: Option<Duration>,
+            on_event: &mut impl FnMut(Event<'_>),
+        ) -> bool {
+            self.poller.try_lock().map(|mut poller| poller.poll(timeout, on_event)).is_some()
+        }
+
+        /// Ends every connection. Another thread may be polling.
+        pub(crate) fn sever_all(&self) {
+            // One thread must wait for the lock while another wakes the poll. If one did both in turn,
+            // a poll that shares its CPU could be asleep again before each wait began.
+            std::thread::scope(|scope| {
+                let severing = scope.spawn(|| self.poller.lock().connections().sever_all());
+                while !severing.is_finished() {
+                    self.wake();
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            });
         }
     }
 }

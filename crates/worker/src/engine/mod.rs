@@ -23,6 +23,7 @@ mod spares;
 mod splitting;
 mod tape;
 mod task_kind;
+mod testing;
 mod transfer;
 mod values;
 mod waiting_room;
@@ -158,17 +159,6 @@ impl Engine {
         }
     }
 
-    /// Sets how many bytes of moving partitions it may hold beyond its share. The simulator's
-    /// partitions are tiny, and would never use up the default.
-    pub fn with_move_budget(self, bytes: u64) -> Self {
-        Self { move_budget: Budget(bytes), ..self }
-    }
-
-    /// Sets the clock by which leases run out and waits for grants are timed, in place of the system's.
-    pub fn with_clock(self, clock: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
-        Self { clock: Arc::new(clock), ..self }
-    }
-
     /// Begins a session with a controller, and returns its first message.
     pub fn hello(&mut self) -> FromWorker {
         self.welcomed = false;
@@ -265,31 +255,6 @@ impl Engine {
         self.actions.push_back(Action::Tell(FromWorker::WorkerFault(assignment, fault)));
     }
 
-    /// Gives an idle core a task, if there is one.
-    pub fn start(&mut self, core: &mut Core) -> bool {
-        for _ in 0..WALKS_MAX {
-            let has_started = self.board.start(core, Reach::Any);
-            if !std::mem::take(&mut core.has_news) {
-                return has_started;
-            }
-            self.on_news();
-            if has_started {
-                return true;
-            }
-        }
-        self.run.iter_mut().for_each(|run| run.yield_turn());
-        false
-    }
-
-    /// Takes back a core that has executed its task, which took `elapsed`.
-    pub fn finish(&mut self, core: &mut Core, elapsed: Duration) {
-        if !self.board.finish(core, elapsed) {
-            self.on_abandoned_task_ended(core);
-        } else if std::mem::take(&mut core.has_news) {
-            self.on_news();
-        }
-    }
-
     /// Takes the steps that need no task, which are otherwise left to the cores. Call it now and then,
     /// since they may all be inside long tasks.
     pub fn catch_up(&mut self) {
@@ -337,17 +302,6 @@ impl Engine {
                 return Some(action);
             }
         }
-    }
-
-    /// Panics unless the engine's records agree with each other. It visits every partition, so it
-    /// is for tests and the simulator.
-    pub fn check_invariants(&self) {
-        self.run.iter().for_each(|run| run.check_invariants());
-    }
-
-    /// How many partitions wait for a core.
-    pub fn ready(&self) -> usize {
-        self.board.signals.queued_in_all()
     }
 
     /// The assignment, if the worker has one.

@@ -1,5 +1,7 @@
 //! The options of `mpirun`, and of every benchmark that runs a job.
 
+use std::path::{Path, PathBuf};
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -8,7 +10,7 @@ use stencil_client::{Cluster, Interrupt, job_spec};
 use stencil_protocol::client::{JobSpec, PlacementStyle};
 
 use crate::commands::options::{DriverGraceArg, amount};
-use crate::{Context, Exit, JobCluster, Result, Target};
+use crate::{Context, Exit, Result, Target, TemporaryCluster};
 
 /// How long after Ctrl-C the program may spend on ending its job.
 const LAST_WORDS: Duration = Duration::from_secs(3);
@@ -116,4 +118,35 @@ fn catch_ctrl_c() -> Interrupt {
         std::process::exit(Exit::Interrupted as i32)
     });
     Arc::new(move || pressed.load(Ordering::Relaxed))
+}
+
+/// The cluster that a job runs on.
+enum JobCluster {
+    /// One that was running already.
+    Existing(PathBuf),
+    /// One that ends when this is dropped.
+    Temporary(TemporaryCluster),
+}
+
+impl Target {
+    /// Finds or starts the cluster. `None` means the reference run.
+    fn open(&self, context: &Context) -> Result<Option<JobCluster>> {
+        if self.reference {
+            return Ok(None);
+        }
+        Ok(Some(match self.running_cluster(context) {
+            Some(folder) => JobCluster::Existing(folder.into()),
+            None => JobCluster::Temporary(TemporaryCluster::start(&context.program, &self.shape)?),
+        }))
+    }
+}
+
+impl JobCluster {
+    /// The folder that holds what a client needs.
+    fn folder(&self) -> &Path {
+        match self {
+            Self::Existing(folder) => folder,
+            Self::Temporary(cluster) => cluster.folder(),
+        }
+    }
 }

@@ -1,5 +1,7 @@
 //! The leader's sessions with a job's ranks: sends them their grants, and finds how far all have come.
 
+mod testing;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_checkpoint::Inventory;
@@ -130,27 +132,6 @@ impl Ranks {
         let owes = |id, it: &Batch| self.views.get(&id).is_some_and(|view| view.done < it.until);
         let is_behind = |id, rank| batch.is_some_and(|it| it.concerns(id, rank) && owes(id, it));
         job.allocation.iter().filter(|&(id, rank)| is_behind(id, rank)).map(|it| it.0).collect()
-    }
-
-    /// The first invariant that does not hold. Each compares a running count with a fresh one.
-    pub fn broken_invariant(&self, job: &Job) -> Option<&'static str> {
-        let unconnected = self.views.iter().filter(|(_, view)| view.conn.is_none());
-        let bytes = self.views.values().map(|view| view.state_bytes).fold(0, u64::wrapping_add);
-        let behind = self.owed.first_key_value().map_or(0, |(_, &(_, ranks))| ranks);
-        let invariants = [
-            (
-                self.views.keys().copied().eq(job.allocation.iter().map(|it| it.0)),
-                "each rank has a view",
-            ),
-            (unconnected.map(|it| it.0).eq(self.absent.keys()), "a rank with no session is absent"),
-            (bytes == self.state_bytes, "the job's state is that of its ranks"),
-            (self.finished() <= job.run.next, "no rank is beyond the orders"),
-            (
-                self.finished() < job.run.committed || self.hindmost(job).len() == behind,
-                "the watermark waits for the hindmost ranks",
-            ),
-        ];
-        invariants.into_iter().find(|(holds, _)| !holds).map(|(_, invariant)| invariant)
     }
 
     /// Calls for a rollback.

@@ -9,7 +9,6 @@ mod fetch;
 mod gate;
 mod headroom;
 mod homes;
-mod invariants;
 mod moves;
 mod outbox;
 mod publish;
@@ -17,6 +16,7 @@ mod reduce;
 mod relay;
 mod spares;
 mod stretches;
+mod testing;
 mod unroll;
 mod watermark;
 
