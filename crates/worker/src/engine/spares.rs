@@ -9,6 +9,8 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use stencil_model::{Buffer, FieldId, PartitionId};
 
+use super::transfer::pages::EagerRelease;
+
 /// A buffer that the checkpoint will need.
 #[derive(Debug)]
 pub struct Need {
@@ -28,6 +30,8 @@ struct State {
     /// For each partition that is expected at the checkpoint, the buffers that are ready.
     ready: BTreeMap<PartitionId, BTreeMap<FieldId, Buffer>>,
     fetched: BTreeSet<FieldId>,
+    /// Set while there is no room for spares, nor for the allocator to keep what is freed.
+    shortage: Option<EagerRelease>,
 }
 
 impl State {
@@ -51,9 +55,17 @@ impl Spares {
         }
     }
 
+    /// Says whether the halos leave too little room for the next checkpoint to copy every field.
+    pub fn set_lacks_room(&self, lacks_room: bool) {
+        self.0.lock().shortage = lacks_room.then(EagerRelease::begin);
+    }
+
     /// What is ready for a partition that has reached a checkpoint, or leaves. It gets no more.
-    pub fn take(&self, partition: PartitionId) -> BTreeMap<FieldId, Buffer> {
-        self.0.lock().ready.remove(&partition).unwrap_or_default()
+    /// `None` means that there is no room for spares.
+    pub fn take(&self, partition: PartitionId) -> Option<BTreeMap<FieldId, Buffer>> {
+        let mut state = self.0.lock();
+        Some(state.ready.remove(&partition).unwrap_or_default())
+            .filter(|_| state.shortage.is_none())
     }
 }
 
@@ -95,11 +107,11 @@ mod tests {
             sharer: None,
         };
         let prefault = spares.expect([(0, 2), (1, 0), (1, 1), (1, 2)].map(need).into());
-        assert!(spares.take(PartitionId(0)).is_empty());
+        assert!(spares.take(PartitionId(0)).unwrap().is_empty());
         spares.on_fetch(FieldId(0));
         prefault.run();
         spares.on_fetch(FieldId(1));
-        assert_eq!(spares.take(PartitionId(1)), [(FieldId(2), Buffer::zeroed(9))].into());
+        assert_eq!(spares.take(PartitionId(1)), Some([(FieldId(2), Buffer::zeroed(9))].into()));
         assert!(spares.0.lock().ready.is_empty());
     }
 }

@@ -26,7 +26,8 @@ const REST: Duration = Duration::from_secs(330);
 
 pub struct Headroom {
     clock: Clock,
-    exchanged: BTreeSet<FieldId>,
+    /// The fields that have had halos.
+    pub exchanged: BTreeSet<FieldId>,
     pause: Option<Pause>,
     rests_until: Duration,
 }
@@ -42,10 +43,6 @@ enum Pause {
 impl Headroom {
     pub fn new(clock: Clock) -> Self {
         Self { clock, exchanged: BTreeSet::new(), pause: None, rests_until: Duration::ZERO }
-    }
-
-    pub fn on_exchange(&mut self, field: FieldId) {
-        self.exchanged.insert(field);
     }
 
     /// By how many bytes the halos of `partitions` exceed their allowance. Margins show their size.

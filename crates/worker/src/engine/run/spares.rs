@@ -16,7 +16,7 @@ impl Run {
     /// Asks for spares of the fields that the launches on the tape write in every partition, unless the
     /// run has asked already, has had a checkpoint, or has no room to copy them all.
     pub(super) fn prepare_for_checkpoint(&mut self) {
-        if !std::mem::take(&mut self.lacks_spares) || self.excess_of_halos() > 0 {
+        if !std::mem::take(&mut self.lacks_spares) || self.review_room() > 0 {
             return;
         }
         let (context, mut written) = (&self.context, BTreeMap::new());

@@ -98,7 +98,7 @@ impl Run {
     /// Unrolls until the tape or the values are full, the grants run out, the gate is shut or a jump's condition is
     /// not known yet. Returns whether the tape grew.
     pub(super) fn unroll(&mut self) -> bool {
-        let end = self.tape.end();
+        let (end, exchanged) = (self.tape.end(), self.headroom.exchanged.len());
         while !self.tape.is_full()
             && !self.values.is_full()
             && !self.outbox.is_halted()
@@ -111,6 +111,10 @@ impl Run {
             if !went_on {
                 break;
             }
+        }
+        // Before the first halo is made: what the allocator has kept in scraps, it keeps for good.
+        if self.headroom.exchanged.len() > exchanged {
+            self.review_room();
         }
         self.tape.end() != end
     }
@@ -155,7 +159,7 @@ impl Run {
         let in_flight = &mut self.unroller.in_flight;
         let index = in_flight.iter().rposition(|&(other, _)| other == exchange.halos());
         let (_, sent) = in_flight.remove(index.expect("a template sends before it receives"));
-        self.headroom.on_exchange(exchange.channel.field);
+        self.headroom.exchanged.insert(exchange.channel.field);
         self.push(Work::Receive(exchange, sent));
     }
 
@@ -219,7 +223,7 @@ impl Run {
             Order::Patch(patch) => self.unroll_patch(*patch),
             Order::GhostZones(zones) => self.unroll_ghost_zones(*zones),
             Order::Checkpoint(mut write) => {
-                self.headroom.on_checkpoint(self.excess_of_halos());
+                self.headroom.on_checkpoint(self.review_room());
                 if self.headroom.is_paused() {
                     write.deadline_ms = 0;
                 }
@@ -230,9 +234,12 @@ impl Run {
         }
     }
 
-    pub(super) fn excess_of_halos(&self) -> usize {
+    /// Returns the halos' excess, and tells the spares whether there is any.
+    pub(super) fn review_room(&self) -> usize {
         let partitions = self.unroller.audiences.partitions(Audience::Everybody);
-        self.headroom.excess(&self.context.schema, partitions)
+        let excess = self.headroom.excess(&self.context.schema, partitions);
+        self.context.spares.set_lacks_room(excess > 0);
+        excess
     }
 
     fn begin_block(&mut self, instance: Instance) -> Option<()> {

@@ -24,7 +24,7 @@
 //!
 //! This module knows nothing of the tape, of tasks or of threads.
 
-mod pages;
+pub(super) mod pages;
 mod receiver;
 mod saved;
 mod sender;
