@@ -20,7 +20,7 @@ import sys
 from collections import defaultdict
 from pathlib import Path
 
-from board import counters, one_host, phases, schedule, standins
+from board import counters, one_host, phases, schedule, standins, timeline
 from board.job import Settings
 from board.machine import Machine
 from board.rows import ROWS, SAVES_MIN, row_and_steps
@@ -115,7 +115,10 @@ def flaws(result):
         return {"FAILED"}
     if not row.loses_a_machine:
         return set()
-    found = {"NOT CUT": result["cut"]["s"] is None, "FEW SAVES": count_saves(result) < SAVES_MIN}
+    found = {"NOT CUT": result["cut"]["s"] is None}
+    found["FEW SAVES"] = count_saves(result) < (row.until_saves or SAVES_MIN)
+    has_failed_over = any(event["event"] == "leader_changed" for event in result["events"])
+    found["SAME LEADER"] = bool(row.until_saves) and not has_failed_over
     return {flaw for flaw, is_so in found.items() if is_so}
 
 
@@ -170,6 +173,8 @@ def print_table(results, references):
 def print_results(args):
     results, samples = read_lines(args.results), counters.read(args.logs) if args.logs else {}
     for result in results:
+        if args.logs and ROWS[result["row"]].until_saves:
+            result |= timeline.from_logs(args.logs, result["job"])
         if ROWS[result["row"]].cap_s:
             print("", *phases.account(result, samples), "", sep="\n")
     print_table(results, read_digests(args.digests))
@@ -230,7 +235,10 @@ def main():
     option = command.add_argument
     option("--reference", type=lambda path: Version.parse(f"reference={path}"), metavar="PATH")
     option(
-        "--rows", nargs="+", choices=ROWS, default=["main", "saves", "ocean", "ocean-auto", "rate"]
+        "--rows",
+        nargs="+",
+        choices=ROWS,
+        default=["main", "largest", "saves", "ocean", "ocean-auto", "rate"],
     )
 
     args = parser.parse_args()

@@ -24,3 +24,8 @@ A run needs about ten minutes: to start, to save twice, to lose a zone and the l
 
 The second is more machines than we can have at once, which is 1,000. The first should come first, since a fault that it finds costs a twentieth as much. Neither says anything of the user's network or kernels.
 No host holds the reference run, so the digest would be checked [as for 235 GiB](stalling-stores.md#on-300-machines).
+
+## The questions for the real runs
+
+One host cannot hold this state, and 32 machines have few sick ones. First, on 50 machines of two cores: do 24 partitions of 119 MiB fit 8 GiB of memory and 24 GiB of disk through two saves, a lost machine and a lost leader, and how long does each phase take on such machines?
+Then, on 1,000: does the job end with the reference's digest, and how much longer is the tail of each phase?

@@ -10,6 +10,8 @@ from typing import NamedTuple
 from board.background import in_background
 
 PERIOD_S = 0.25
+MACHINES_AT_THAT_PERIOD = 250
+"""More machines each take fewer samples, so that all stay easy to gather."""
 
 
 class Sample(NamedTuple):
@@ -37,10 +39,12 @@ def sample() -> Sample:
     return Sample(now_ms, sent, user + nice + system, hard + soft, disk, stolen, idle)
 
 
-def recording(folder: Path, machine: str) -> contextlib.AbstractContextManager[None]:
+def recording(folder: Path, machine: str, among: int) -> contextlib.AbstractContextManager[None]:
+    period_s = PERIOD_S * max(1, among / MACHINES_AT_THAT_PERIOD)
+
     def record(is_over: threading.Event) -> None:
         with (folder / f"{machine}.counters").open("a", buffering=1) as file:
-            while not is_over.wait(PERIOD_S):
+            while not is_over.wait(period_s):
                 file.write(" ".join(map(str, sample())) + "\n")
 
     return in_background(record)

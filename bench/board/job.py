@@ -1,6 +1,7 @@
 """What the first machine does in a run: it drives the job, and records what happened."""
 
 import contextlib
+import json
 import statistics
 import subprocess
 import time
@@ -50,9 +51,12 @@ def describe(run: Run, layout: Layout, settings: Settings) -> Json:
     options = [*row.options, *version.options, "--warmup", round(run.steps * row.warmup_share)]
     if row.cap_s:
         options += ["--work-lost-max", row.cap_s * settings.time_scale]
-    if settings.where == "stand-ins" and workload[0] in ("ocean", "ring"):
+    if row.until_saves:
+        options += ["--until-saves", row.until_saves]
+    elif settings.where == "stand-ins" and workload[0] in ("ocean", "ring"):
         options += ["--kernel", "wait"]
     result: Json = {"row": run.row_name, "version": version.label, "seed": run.seed}
+    result["job"] = run.job
     result |= {"workers": layout.workers, "controllers": layout.controllers}
     result |= {"where": settings.where, "workload": [*map(str, workload)], "options": options}
     result |= {"build": version.path.name, "variables": version.variables}
@@ -90,6 +94,8 @@ def run_job(run: Run, layout: Layout, settings: Settings, cluster: Path, log: Pa
     words += ["--use-workers", layout.workers, "--name", run.job]
     try:
         report = result["report"] = version.run_job(words, settings.timeout_s)
+        if run.row.until_saves:
+            result["workload"][-1] = str(report["steps"])
         if "goodput" in report:
             report["goodput"] = goodput(report, cores)
     except subprocess.TimeoutExpired:
@@ -98,6 +104,8 @@ def run_job(run: Run, layout: Layout, settings: Settings, cluster: Path, log: Pa
         result["error"] = str(error)
     try:
         events = version.ask("events", run.job, *place)
+        if settings.logs and run.row.until_saves:
+            (settings.logs / f"{run.job}.events").write_text(json.dumps(events))
         with log.open() as lines:
             result |= timeline.summarise(events, timeline.save_starts_ms(lines))
         if "report" in result and result["saves"]:

@@ -14,15 +14,17 @@ import subprocess
 import tempfile
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from board import counters, processes
 from board.background import in_background
 from board.job import Settings, failure, retry, run_job
-from board.schedule import PORTS_A_MACHINE, Cut, Layout, Run
+from board.schedule import PORTS_A_MACHINE, Layout, Run, leaders_end_ms
 from board.version import ANSWER_TIMEOUT_S, Json
 
+When = Callable[[Sequence[Json]], float | None]
+"""The time of a fault in milliseconds, once a job's events tell it."""
 OWN_FOLDER = "own"
 """The data folder of the controller or node, beside the cluster's folder."""
 
@@ -41,7 +43,7 @@ class Machine:
                 logs.mkdir(parents=True, exist_ok=True)
                 stack.callback(self._keep_logs, run, Path(data), logs)
                 if self._index >= self._layout.controllers:
-                    stack.enter_context(counters.recording(logs, self._name))
+                    stack.enter_context(counters.recording(logs, self._name, self._layout.workers))
             try:
                 if self._index == 0:
                     return self._lead(run, cluster, stack)
@@ -63,7 +65,7 @@ class Machine:
                 stack.enter_context(door.accept()[0])
             except TimeoutError:
                 raise TimeoutError(f"only {arrived} of {others} other machines came") from None
-        stack.enter_context(self._serving(run, cluster))
+        self._serve(run, cluster, stack)
         log = cluster.with_name(OWN_FOLDER) / "logs" / "controller.log"
         return run_job(run, self._layout, self._settings, cluster, log)
 
@@ -75,12 +77,25 @@ class Machine:
             "the first machine did not begin it",
         )
         stack.enter_context(link)
-        pid = stack.enter_context(self._serving(run, cluster))
-        if (cut := self._layout.cut(run)) and cut.machine == self._name:
-            stack.enter_context(self._cutting_off(run, cluster, cut, pid))
+        self._serve(run, cluster, stack)
         link.settimeout(2 * settings.start_timeout_s + settings.timeout_s + 4 * ANSWER_TIMEOUT_S)
         with contextlib.suppress(ConnectionError):
             link.recv(1)
+
+    def _serve(self, run: Run, cluster: Path, stack: contextlib.ExitStack) -> None:
+        """Runs this machine's controller or node, with any fault that is due to it."""
+        pid = stack.enter_context(self._serving(run, cluster))
+        if (cut := self._layout.cut(run)) and cut.machine == self._name:
+            stack.enter_context(self._cutting_off(run, cluster, cut.time_ms, pid))
+        if run.row.until_saves and self._index < self._layout.controllers:
+            stack.enter_context(self._cutting_off(run, cluster, leaders_end_ms, pid))
+
+    def _is_a_follower(self, run: Run, cluster: Path) -> bool:
+        """Whether this machine runs a controller that does not lead."""
+        if self._index >= self._layout.controllers:
+            return False
+        [status] = run.version.ask("status", "--cluster", cluster)
+        return not any(it["leader"] and it["machine"] == self._name for it in status["processes"])
 
     def _cluster_folder(self, run: Run, data: Path) -> Path:
         cluster = data / "cluster"
@@ -126,14 +141,22 @@ class Machine:
                     print(f"{self._name}'s {role[0]} ended early: {errors.read_text()}", flush=True)
 
     @contextlib.contextmanager
-    def _cutting_off(self, run: Run, cluster: Path, cut: Cut, pid: int) -> Iterator[None]:
-        """Follows the job's events, and cuts off this machine's node when that is due."""
+    def _cutting_off(self, run: Run, cluster: Path, when: When, pid: int) -> Iterator[None]:
+        """Follows the job's events, and cuts off this machine's node or leader when that is due."""
         sockets = contextlib.ExitStack()
 
         def watch(is_over: threading.Event) -> None:
-            while (due_ms := _time_of(cut, run, cluster, is_over)) is None:
+            while (due_ms := _time_of(when, run, cluster, is_over)) is None:
                 if is_over.wait(0.5):
                     return
+            # It asks beforehand, since another may lead a moment after the cut.
+            if self._is_a_follower(run, cluster):
+                return
+            if self._index < self._layout.controllers:
+                # The leader's account of the time is lost with it.
+                why = run.version.command("why", run.job, "--cluster", cluster)
+                with contextlib.suppress(subprocess.SubprocessError):
+                    print(run.version.text(why), flush=True)
             if is_over.wait(max(0, due_ms / 1000 - time.time())):
                 return
             try:
@@ -153,7 +176,7 @@ class Machine:
                 kept.write(log.read_bytes())
 
 
-def _time_of(cut: Cut, run: Run, cluster: Path, is_over: threading.Event) -> float | None:
+def _time_of(when: When, run: Run, cluster: Path, is_over: threading.Event) -> float | None:
     """Waits for the event that fixes the time of the cut. There is none before the job exists."""
     line = run.version.command("events", run.job, "--follow", "--json", "--cluster", cluster)
     events: list[Json] = []
@@ -164,7 +187,7 @@ def _time_of(cut: Cut, run: Run, cluster: Path, is_over: threading.Event) -> flo
         def read() -> None:
             for text in follower.stdout or ():
                 events.append(json.loads(text))
-                if events[-1]["event"] == "checkpoint_saved":
+                if events[-1]["event"] != "committed" and when(events) is not None:
                     return
 
         reader = threading.Thread(target=read)
@@ -173,4 +196,4 @@ def _time_of(cut: Cut, run: Run, cluster: Path, is_over: threading.Event) -> flo
             reader.join(0.2)
         follower.kill()
         reader.join()
-    return cut.time_ms(events)
+    return when(events)

@@ -21,10 +21,10 @@ def grid(tiles: float, aspect: float) -> list[object]:
     return ["--grid", f"{columns}x{round(tiles / columns)}"]
 
 
-def ocean(state_mib: float, *more: object) -> Workload:
-    """Each worker gets 20 partitions, since 30% of the tiles are land."""
+def ocean(state_mib: float, *more: object, each: float = PARTITIONS_EACH) -> Workload:
+    """Each worker gets `each` partitions, since 30% of the tiles are land."""
     return lambda workers, seed, scale: [
-        *["ocean", *grid(workers * PARTITIONS_EACH / 0.7, 1.5625), "--seed", seed],
+        *["ocean", *grid(workers * each / 0.7, 1.5625), "--seed", seed],
         *["--state-mib", state_mib * scale, *more],
     ]
 
@@ -58,6 +58,8 @@ class Row:
     cap_s: float | None = None
     """The most work that a failure may undo. A row that has this also gets a table of phases."""
     loses_a_machine: bool = False
+    until_saves: int | None = None
+    """If set, the job ends after so many saves, and the leader is lost between them too."""
 
 
 EVERY_20_S = ("--checkpoint-every", 20)
@@ -66,6 +68,10 @@ ROWS = {
     "main": Row(ocean(119), 9500, "goodput", (), 0.02, cap_s=CAP_S, loses_a_machine=True),
     # About 20 of each worker's 24 tiles hold some sea, and each takes 119.6 MiB with its margins.
     "main-c": Row(land(24, 196), 2400, "step_ms", (), 0, cap_s=CAP_S, loses_a_machine=True),
+    # On 1,000 machines this is 3 TB. The short cap only saves the time of so many machines.
+    "largest": Row(
+        ocean(119, each=24.1), 100_000, "goodput", ("--kernel", "wait"), 0, None, 20, True, 2
+    ),
     # The cap is far shorter than a save, so the job pauses for nearly all of each.
     "saves": Row(ocean(119), 120, "save_s", (), 0, cap_s=4),
     "ocean": Row(ocean(16), 1200, "goodput", EVERY_20_S),

@@ -9,6 +9,10 @@ from board.rows import ROWS, Row
 from board.version import Json, Version
 
 PORTS_A_MACHINE, PORTS_A_RUN = 3, 2000
+EARLY_SHARE = 0.05
+"""A job that ends after a number of saves loses its machine soon after the first."""
+LEADER_LIVES_MS = 5000
+"""It loses its leader this long after it has gone on."""
 PORT_BLOCKS = 4
 """Runs take turns at so many blocks of ports, so that none meets a process of the one before."""
 
@@ -78,7 +82,8 @@ class Layout:
             return None
         dice = random.Random(f"cut {run.seed}")
         share = dice.random()
-        return Cut(self.name(self.controllers + dice.randrange(self.workers)), share)
+        machine = self.name(self.controllers + dice.randrange(self.workers))
+        return Cut(machine, EARLY_SHARE if run.row.until_saves else share)
 
 
 @dataclass(frozen=True)
@@ -95,3 +100,10 @@ class Cut:
         if started is None or saved is None:
             return None
         return float(saved + self.share * (saved - started))
+
+
+def leaders_end_ms(events: Sequence[Json]) -> float | None:
+    """When the leader is due to be lost, once the events tell."""
+    after_a_save = itertools.dropwhile(lambda it: it["event"] != "checkpoint_saved", events)
+    resumed = (it["time_ms"] for it in after_a_save if it["event"] == "resumed")
+    return next((float(it + LEADER_LIVES_MS) for it in resumed), None)

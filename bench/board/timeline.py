@@ -1,9 +1,11 @@
 """What a job's events say of its steps and saves. Times are in seconds from its first event."""
 
+import gzip
 import itertools
 import json
 from collections.abc import Iterable, Sequence
 from datetime import datetime
+from pathlib import Path
 
 from board.version import Json
 
@@ -103,3 +105,15 @@ def step_ms(events: Sequence[Json], all_saves: Sequence[Json]) -> Json | None:
 def rank(values: Sequence[float], percent: int) -> float:
     """The least of the values that this share of them does not exceed."""
     return sorted(values)[max(0, -(-len(values) * percent // 100) - 1)]
+
+
+def from_logs(folder: Path, job: str) -> Json:
+    """The summary of a job that lost a controller, by the log of one that saw every save begin."""
+
+    def starts_ms(log: Path) -> list[float]:
+        with gzip.open(log, "rt") as lines:
+            return save_starts_ms(lines)
+
+    starts = max(map(starts_ms, folder.rglob(f"{job}-*-controller.log.gz")), key=len, default=[])
+    found = (json.loads(it.read_text()) for it in folder.rglob(f"{job}.events"))
+    return next((summarise(events, starts) for events in found), {})

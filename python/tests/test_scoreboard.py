@@ -70,6 +70,13 @@ def test_the_cut_strikes_any_worker_evenly_over_a_cycle(board: SimpleNamespace) 
     assert set(tenths) == set(range(10))
 
 
+def test_the_leader_is_lost_only_after_a_rollback_to_a_save(board: SimpleNamespace) -> None:
+    events = [event("started", 0), event("resumed", 1), event("checkpoint_saved", 20)]
+    assert board.schedule.leaders_end_ms(events) is None
+    events += [event("resumed", 30), event("resumed", 40)]
+    assert board.schedule.leaders_end_ms(events) == 40_000
+
+
 def test_goodput_counts_the_cores_that_a_version_left_out(board: SimpleNamespace) -> None:
     report = {"tasks": 8000, "task_us": 2000, "wall_s": 4, "cores": 8, "goodput": 0.5}
     assert board.job.goodput(report, 16) == 0.25
@@ -173,7 +180,7 @@ def test_the_chosen_machine_cuts_itself_off_after_the_first_save(
     machine = board.machine.Machine(layout, 1, tmp_path, None)
     with (
         subprocess.Popen(["cat"], stdin=subprocess.PIPE) as node,
-        machine._cutting_off(run, tmp_path, layout.cut(run), node.pid),
+        machine._cutting_off(run, tmp_path, layout.cut(run).time_ms, node.pid),
     ):
         assert os.waitid(os.P_PID, node.pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT)
         node.kill()

@@ -8,6 +8,7 @@ use stencil_client::protocol::client::JobSpec;
 use stencil_client::protocol::status::{Event, EventKind, Traffic};
 use stencil_client::{Cluster, Job, Result, bar};
 
+use crate::save_goal::SaveGoal;
 use crate::timeline::Timeline;
 use crate::{Burn, LostTime, Pace, Report};
 
@@ -27,13 +28,14 @@ pub trait Workload {
     fn launches(&self, steps: u64) -> u64;
 
     /// Issues the whole job but its finish, and returns its digest, which does not depend on
-    /// `pace`. Calls `reached` before the first step and after each.
+    /// `pace`. Calls `reached` before the first step and after each, and ends its steps early if one of
+    /// the later calls returns false.
     fn drive(
         &self,
         job: &mut Job,
         pace: Pace,
         steps: u64,
-        reached: &mut dyn FnMut(&mut Job) -> Result<()>,
+        reached: &mut dyn FnMut(&mut Job) -> Result<bool>,
     ) -> Result<String>;
 }
 
@@ -43,6 +45,8 @@ pub struct Bench<W> {
     pub workload: W,
     /// For how many steps, warm-up included.
     pub steps: u64,
+    /// It ends early once so many checkpoints are saved. The report says after how many steps.
+    pub until_saves: Option<usize>,
     /// How many of them are left out of the steady state.
     pub warmup: u64,
     /// The time that its tasks declare.
@@ -72,14 +76,15 @@ struct Run {
 impl<W: Workload> Bench<W> {
     /// Runs `workload` for `steps`, a tenth of them as warm-up, with tasks that declare no time.
     pub fn new(workload: W, steps: u64) -> Self {
-        Self { workload, steps, warmup: steps / 10, pace: Pace::default(), shows_progress: false }
+        let (warmup, pace) = (steps / 10, Pace::default());
+        Self { workload, steps, until_saves: None, warmup, pace, shows_progress: false }
     }
 
     /// Does only the arithmetic, in this process.
     pub fn reference(&self) -> Result<Report> {
         let job = Job::reference(Arc::new(crate::kernels()));
         job.monitor().expect(Some(Iteration(self.steps)));
-        let run = self.observe(job, "reference", Pace::default(), Instant::now())?;
+        let run = self.observe(job, "reference", Pace::default(), Instant::now(), None)?;
         Ok(self.report(run, run_label(None)))
     }
 
@@ -88,7 +93,8 @@ impl<W: Workload> Bench<W> {
         let (name, submitted) = (spec.name.clone(), Instant::now());
         let job = cluster.open(JobSpec { iterations: Some(Iteration(self.steps)), ..spec })?;
         let resumed = job.is_catching_up();
-        let mut run = self.observe(job, &name, self.pace, submitted)?;
+        let goal = self.until_saves.map(|count| SaveGoal::follow(cluster, &name, count));
+        let mut run = self.observe(job, &name, self.pace, submitted, goal)?;
         let (mut counted_from, ended) = (run.warm, SystemTime::now());
         let has_failed_over = run.warm.traffic.term != run.done.traffic.term;
         let events: Vec<Event> = cluster.events(&name, false).collect::<Result<_>>()?;
@@ -104,7 +110,7 @@ impl<W: Workload> Bench<W> {
             counted_from.traffic = Traffic::default();
         }
         let (from, to) = (counted_from.traffic, run.done.traffic);
-        let counted_steps = self.steps.saturating_sub(counted_from.steps) as f64;
+        let counted_steps = run.done.steps.saturating_sub(counted_from.steps) as f64;
         let per_step = |count: u64| ratio(count as f64, counted_steps);
         Ok(Report {
             name: Some(name),
@@ -117,7 +123,14 @@ impl<W: Workload> Bench<W> {
         })
     }
 
-    fn observe(&self, mut job: Job, name: &str, pace: Pace, submitted: Instant) -> Result<Run> {
+    fn observe(
+        &self,
+        mut job: Job,
+        name: &str,
+        pace: Pace,
+        submitted: Instant,
+        goal: Option<SaveGoal>,
+    ) -> Result<Run> {
         let _bar = self.shows_progress.then(|| bar::follow(name, job.monitor(), None));
         let timeline = Timeline::record(job.monitor());
         let (mut warm, mut done) = (None, None);
@@ -129,12 +142,13 @@ impl<W: Workload> Bench<W> {
                 let steps = job.monitor().progress().iterations.0;
                 warm = Some(Mark { time: Instant::now(), steps, traffic });
             }
-            if job.iteration().0 == self.steps {
+            let steps = job.iteration().0;
+            let has_enough = |goal: &SaveGoal| goal.is_met(job) && steps > self.warmup;
+            if steps == self.steps || goal.as_ref().is_some_and(has_enough) {
                 job.wait()?;
-                done =
-                    Some(Mark { time: Instant::now(), steps: self.steps, traffic: job.traffic()? });
+                done = Some(Mark { time: Instant::now(), steps, traffic: job.traffic()? });
             }
-            Ok(())
+            Ok(done.is_none())
         })?;
         let wall = submitted.elapsed();
         let partitions = job.structure().partitions().len() as u64;
@@ -167,7 +181,7 @@ impl<W: Workload> Bench<W> {
             partitions,
             state_mib: self.workload.state_mib() * self.workload.partitions() as f64,
             checkpoints_saved: 0,
-            steps: self.steps,
+            steps: done.steps,
             timed_steps: done.steps - warm.steps,
             task_us,
             tasks: all_tasks,

@@ -18,6 +18,7 @@ mod ocean;
 mod pace;
 mod report;
 mod ring;
+mod save_goal;
 mod size;
 mod timeline;
 

@@ -46,7 +46,7 @@ impl Workload for Ring {
         job: &mut Job,
         pace: Pace,
         steps: u64,
-        reached: &mut dyn FnMut(&mut Job) -> Result<()>,
+        reached: &mut dyn FnMut(&mut Job) -> Result<bool>,
     ) -> Result<String> {
         let Size { x, y } = self.size;
         let torus = job.grid(Grid { periodic: vec![true; 2], ..Grid::new(&[y, x]) })?;
@@ -70,7 +70,9 @@ impl Workload for Ring {
                 job.launch(&launch)?;
             }
             job.end_iteration()?;
-            reached(job)?;
+            if !reached(job)? {
+                break;
+            }
         }
         Ok(digest(job.fetch(block)?.into_iter().map(|(_, block)| block)))
     }

@@ -38,7 +38,7 @@ fn ocean(change: impl FnOnce(&mut Ocean)) -> Ocean {
 
 fn digest_with(ocean: &Ocean, steps: u64, pace: Pace, spy: Arc<Spy>) -> String {
     let mut job = Job::reference(Arc::new(Spied(spy)));
-    ocean.drive(&mut job, pace, steps, &mut |_| Ok(())).unwrap()
+    ocean.drive(&mut job, pace, steps, &mut |_| Ok(true)).unwrap()
 }
 
 fn digest(ocean: &Ocean) -> String {

@@ -41,13 +41,13 @@ fn run(folder: &str, harm: impl Fn(&Lab, u64)) {
     let digest = ocean.drive(&mut job, pace, STEPS, &mut |job| {
         job.wait()?;
         harm(&lab, steps.next().unwrap());
-        Ok(())
+        Ok(true)
     });
     job.finish().unwrap();
     let mut kernels = Default::default();
     stencil_workloads::register(&mut kernels);
     let mut reference = Job::reference(Arc::new(kernels));
-    let wanted = ocean.drive(&mut reference, pace, STEPS, &mut |_| Ok(()));
+    let wanted = ocean.drive(&mut reference, pace, STEPS, &mut |_| Ok(true));
     assert_eq!(digest.unwrap(), wanted.unwrap());
     assert!(events(&lab).iter().any(|it| matches!(it, EventKind::Resumed { .. })));
     lab.hosts().for_each(|host| lab.assert_no_crash(host));

@@ -206,7 +206,7 @@ impl Workload for Ocean {
         job: &mut Job,
         pace: Pace,
         steps: u64,
-        reached: &mut dyn FnMut(&mut Job) -> Result<()>,
+        reached: &mut dyn FnMut(&mut Job) -> Result<bool>,
     ) -> Result<String> {
         let hot = HotSpots::new(self.size, self.seed);
         let config = Config { pace, seed: self.seed, hot, interior: self.interior };
@@ -243,7 +243,9 @@ impl Workload for Ocean {
                 unread = job.launch(&all.reduce(Reduce::Min).reduce(Reduce::Max))?;
             }
             job.end_iteration()?;
-            reached(job)?;
+            if !reached(job)? {
+                break;
+            }
         }
         self.launch_interior(job, last_interior)?;
         let summaries = match model.summary {

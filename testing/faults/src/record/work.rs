@@ -120,7 +120,7 @@ impl Work {
                 let mut pace = Pace::default();
                 (pace.task_us, pace.burn) = (if paced { 500.0 } else { 0.0 }, Burn::Wait);
                 let digest =
-                    ocean.drive(job, pace, OCEAN_STEPS, &mut |job| goes_on(job).map(drop))?;
+                    ocean.drive(job, pace, OCEAN_STEPS, &mut |job| goes_on(job).map(|_| true))?;
                 told(JobFact::Data("digest".into(), xxh3_64(digest.as_bytes())));
                 Ok(())
             }

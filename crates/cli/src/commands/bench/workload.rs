@@ -23,6 +23,9 @@ pub(crate) struct Args {
     /// Time steps, warm-up included
     #[arg(long, value_name = "N", default_value_t = 200)]
     steps: u64,
+    /// End early, once this many checkpoints are saved
+    #[arg(long, value_name = "N", conflicts_with_all = ["check", "reference"])]
+    until_saves: Option<usize>,
     /// The mean time that a task declares, in microseconds
     #[arg(long, value_name = "U", default_value_t = 2000.0, value_parser = amount)]
     task_us: f64,
@@ -100,7 +103,8 @@ pub(crate) fn ocean(args: OceanArgs, context: &Context) -> Result<()> {
 }
 
 fn run(workload: impl Workload, args: &Args, context: &Context) -> Result<()> {
-    let mut bench = Bench { shows_progress: true, ..Bench::new(workload, args.steps) };
+    let mut bench = Bench::new(workload, args.steps);
+    (bench.shows_progress, bench.until_saves) = (true, args.until_saves);
     bench.warmup = args.warmup.unwrap_or(bench.warmup);
     if bench.warmup > 0 && bench.warmup >= args.steps {
         return Err(Error::bad_input("--steps counts the warm-up too, so it must exceed --warmup"));
