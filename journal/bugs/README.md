@@ -692,6 +692,7 @@ So a case that a file says remains may have ended, and a script that it names in
 - [The C library replaced a linked library's functions and variables](linked-library-loses-its-symbols.md)
 - [Halos and a save pass the bound on memory](memory-for-halos.md)
 - [A worker with wide halos grew from save to save](copies-of-saves-add-up.md)
+- [A new leader paused the job to save what it had just restored](new-leader-saves-what-was-restored.md)
 - [A record during a save takes more memory than is documented](memory-for-output-attempt.md)
 - [The metrics showed a cancelled job in place of a retried one](metrics-of-a-retried-job.md)
 - [A move could give partitions to a node that was stopping](move-to-a-stopping-node.md)

@@ -619,6 +619,22 @@ fn no_block_is_granted_in_a_pause_and_a_new_leader_lets_the_job_run_its_whole_ca
 }
 
 #[test]
+fn a_new_leader_counts_progress_from_the_rollback_and_not_from_a_long_save_before_it() {
+    let (mut world, _driver) = stalled(None);
+    granted_during_a_save(&mut world, CAP_MS);
+    end_save(&mut world);
+    granted_during_a_save(&mut world, 2 * CAP_MS);
+    let saved = end_save(&mut world);
+    world.kill_worker(2, Vec::new());
+    world.run(CAP_MS / 8);
+    assert_eq!(world.rollbacks("job").len(), 1);
+    world.fail_over();
+    granted_during_a_save(&mut world, CAP_MS);
+    let stretch = end_save(&mut world) - saved;
+    assert!((CAP_ITERATIONS / 2..=CAP_ITERATIONS).contains(&stretch), "{stretch}");
+}
+
+#[test]
 fn a_new_leader_saves_as_soon_after_a_rollback_as_the_old_one_would() {
     let mut world = World::new(3);
     run_a_block_a_tick(&mut world);

@@ -42,7 +42,8 @@ impl LostWorkCap {
         let since = |began_ms, logged_ms: u64| {
             now.wall_ms.saturating_sub(began_ms).max(logged_ms.saturating_add(granted_ms))
         };
-        let saved_ms = job.unsaved_from_ms();
+        // A rollback has undone whatever came before it.
+        let saved_ms = job.events.rollback_times_ms().fold(job.unsaved_from_ms(), u64::max);
         let has_unsaved = is_inherited && job.run.sequenced != job.history.base;
         let pending = job.checkpoints.pending.as_ref();
         let latest = job.events.since(job.events.next().saturating_sub(1));
