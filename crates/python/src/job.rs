@@ -238,10 +238,11 @@ impl Job {
         &self,
         shape: Vec<u64>,
         width: u32,
-        sea: f64,
+        mask: Option<&[u8]>,
         is_compiled: bool,
     ) -> PyResult<Vec<u32>> {
         let cells_max = client::TileCellsMax::of(is_compiled);
+        let sea = mask.map_or(client::Sea::Share(1.0), client::Sea::Cells);
         Ok(self.call(|job| job.auto_tiles(&shape, width, sea, cells_max))?.tiles)
     }
 

@@ -39,9 +39,9 @@ class Tiling:
             raise BadInput(f"a grid cannot have {shape} cells")
         if mask is not None and np.size(mask) != prod(shape):
             raise BadInput(f'with tiles="auto" the mask needs an item for each of {shape} cells')
-        sea_share = 1 if mask is None else np.count_nonzero(np.asarray(mask)) / prod(shape)
+        sea = None if mask is None else np.asarray(mask, bool).tobytes()
         # No kernel has been launched yet, so a loaded library is the only sign of their language.
-        tiles = tuple(job.auto_tiles(shape, max(halo, 0), sea_share, Library._is_any_loaded))
+        tiles = tuple(job.auto_tiles(shape, max(halo, 0), sea, Library._is_any_loaded))
         if len(tiles) != len(shape):
             raise BadInput(
                 f'all grids with tiles="auto" have the {len(tiles)} axes of the first; {ONE_GRID}'

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stencil_client::model::{Dtype, Grid, PartitionId, Registry, Task, Tile, Tiled, TopologyId};
-use stencil_client::{Job, Launch, Result, TileCellsMax};
+use stencil_client::{Job, Launch, Result, Sea, TileCellsMax};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::cost::{HotSpots, Weather};
@@ -46,7 +46,7 @@ impl World {
         let sea_share = self.sea.iter().filter(|&&sea| sea).count() as f64 / self.sea.len() as f64;
         let grid = match tiles {
             Some(Size { x, y }) => Grid { auto: true, ..Grid::new(&[y, x]) },
-            None => job.auto_tiles(&[rows, columns], 1, sea_share, TileCellsMax::COMPILED)?,
+            None => job.auto_tiles(&[rows, columns], 1, Sea::Share(sea_share), TileCellsMax::COMPILED)?,
         };
         let grid = Grid { periodic: vec![false, true], ..grid };
         let has_sea = |id| {

@@ -37,6 +37,7 @@ pub use self::files::{EarlyUses, FileAccess, FileTools, FileWatch, Spared, Trail
 use self::fingerprint::Fingerprinter;
 use self::import::Import;
 pub use self::scopes::{Bookmark, History};
+pub use self::tiling::Sea;
 use self::scratch::ScratchFields;
 use crate::handle::Owner;
 use crate::session::{Cause, End, Session};

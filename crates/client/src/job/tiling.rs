@@ -1,6 +1,6 @@
 //! Chooses the tiles of a grid or the number of a mesh's parts, for a driver that leaves them to Stencil.
 
-use stencil_model::{Grid, ModelError};
+use stencil_model::{Grid, ModelError, Tile};
 use stencil_protocol::client::Resources;
 use stencil_protocol::{GrainTuning, TileCellsMax};
 
@@ -11,11 +11,23 @@ use crate::{Job, Result, TilingBasis};
 const PART_FACES_MAX: u64 = 576;
 /// Beyond this many, which fill 1,200 workers of eight cores, they grow again.
 const PARTS_MAX: u64 = 24_000;
+/// With fewer tiles than this for each core, one more than the others have doubles a core's stage.
+const FEW_TILES: f64 = 2.0;
+/// Counting tiles on a larger mask would take seconds.
+const COUNTED_CELLS_MAX: usize = 1 << 22;
+
+/// What the choice of tiles knows of a grid's land.
+#[derive(Clone, Copy)]
+pub enum Sea<'a> {
+    /// This share of the cells is not land.
+    Share(f64),
+    /// A byte for each cell, in row-major order, which is zero on land.
+    Cells(&'a [u8]),
+}
 
 impl Job {
     /// A grid for arrays of `shape` cells with halos `width` deep, whose tiles Stencil chooses.
-    /// `sea_share` is the share of the cells that are not land. Set what else is needed, such as
-    /// periodic axes, and declare it with [`Job::grid`].
+    /// Set what else is needed, such as periodic axes, and declare it with [`Job::grid`].
     ///
     /// The job thereby promises that its kernels work on any rectangle: see [`Grid::auto`].
     /// This waits until the job has its workers. All of a job's grids get the same tile counts,
@@ -24,11 +36,15 @@ impl Job {
         &mut self,
         shape: &[u64],
         width: u32,
-        sea_share: f64,
+        sea: Sea<'_>,
         cells_max: TileCellsMax,
     ) -> Result<Grid> {
         if !(1..=Grid::AXES_MAX).contains(&shape.len()) || shape.contains(&0) {
             return Err(ModelError::BadGrid("it needs one to six axes, none empty").into());
+        }
+        let cells = shape.iter().fold(1, |cells: u64, &len| cells.saturating_mul(len));
+        if matches!(sea, Sea::Cells(mask) if mask.len() as u64 != cells) {
+            return Err(ModelError::BadGrid("its mask needs an item for each cell").into());
         }
         let exported = || self.import.as_ref()?.binding_tiles();
         let basis = match self.structure.schema().auto_tiles().map(<[_]>::to_vec).or_else(exported)
@@ -39,9 +55,7 @@ impl Job {
         let tiles = match basis {
             TilingBasis::Recorded(tiles) => tiles,
             TilingBasis::Resources(resources) => {
-                let (sea_share, tuning) = (sea_share.clamp(1e-3, 1.0), GrainTuning::DEFAULT);
-                let width = width.max(1).into();
-                Chooser { shape, width, sea_share, resources, tuning, cells_max }.choose()
+                Chooser::new(shape, width.max(1).into(), sea, resources, cells_max).choose()
             }
         };
         Ok(Grid { width, auto: true, ..Grid::new(&tiles) })
@@ -63,22 +77,49 @@ struct Chooser<'a> {
     shape: &'a [u64],
     width: u64,
     sea_share: f64,
+    /// The sea, if the grid is so small that it matters just how many tiles have some.
+    mask: Option<&'a [u8]>,
     resources: Resources,
     tuning: GrainTuning,
     cells_max: TileCellsMax,
 }
 
-impl Chooser<'_> {
+impl<'a> Chooser<'a> {
+    fn new(
+        shape: &'a [u64],
+        width: u64,
+        sea: Sea<'a>,
+        resources: Resources,
+        cells_max: TileCellsMax,
+    ) -> Self {
+        let (share, mask) = match sea {
+            Sea::Share(share) => (share, None),
+            Sea::Cells(cells) => {
+                let count = cells.iter().filter(|&&cell| cell != 0).count();
+                (count as f64 / cells.len() as f64, Some(cells))
+            }
+        };
+        let (sea_share, tuning) = (share.clamp(1e-3, 1.0), GrainTuning::DEFAULT);
+        let it = Self { shape, width, sea_share, mask: None, resources, tuning, cells_max };
+        let per_core = it.tiles_wanted() * sea_share / f64::from(resources.cores.max(1));
+        let is_counted = |mask: &&[u8]| mask.len() <= COUNTED_CELLS_MAX && per_core < FEW_TILES;
+        Self { mask: mask.filter(is_counted), ..it }
+    }
+
     /// Tries the counts near those of the ideal tile, and takes the best.
     fn choose(&self) -> Vec<u32> {
         let wanted = self.tiles_wanted();
         let mut best = (f64::INFINITY, Vec::new());
-        self.search(&mut Vec::new(), wanted, &mut |tiles| {
-            let penalty = self.penalty(tiles, wanted);
-            if penalty < best.0 {
-                best = (penalty, tiles.to_vec());
-            }
-        });
+        // Large tiles are seldom all land, so fewer may be enough.
+        for eighths in 0..=self.mask.map_or(0, |_| 8) {
+            let all = wanted * self.sea_share.powf(f64::from(eighths) / 8.0);
+            self.search(&mut Vec::new(), all, &mut |tiles| {
+                let penalty = self.penalty(tiles, wanted);
+                if penalty < best.0 {
+                    best = (penalty, tiles.to_vec());
+                }
+            });
+        }
         best.1
     }
 
@@ -124,12 +165,15 @@ impl Chooser<'_> {
     /// Lower is better: few cells on cuts, about the wanted count, no core short of a tile, and no
     /// square tile on a coast.
     fn penalty(&self, tiles: &[u32], wanted: f64) -> f64 {
-        let count: f64 = tiles.iter().map(|&tiles| f64::from(tiles)).product();
+        let (count, wanted) = match self.mask {
+            Some(mask) => (tiles_at_sea(mask, self.shape, tiles) as f64, wanted * self.sea_share),
+            None => (tiles.iter().map(|&tiles| f64::from(tiles)).product(), wanted),
+        };
         let cut = |(&tiles, length): (&u32, f64)| f64::from(tiles) / length;
         let surface: f64 = tiles.iter().zip(self.lengths()).map(cut).sum();
-        // With land, the number of tiles at sea is not known here.
         let per_core = count / f64::from(self.resources.cores.max(1));
-        let uneven = if self.sea_share < 1.0 { 0.0 } else { (per_core.ceil() / per_core).ln() };
+        let is_exact = self.sea_share == 1.0 || self.mask.is_some();
+        let uneven = if is_exact { (per_core.ceil() / per_core).ln() } else { 0.0 };
         let square = if self.sea_share < 1.0 && self.may_be_square(tiles) { 0.2 } else { 0.0 };
         surface.ln() + (count / wanted).ln().abs() + 4.0 * uneven + square
     }
@@ -140,6 +184,25 @@ impl Chooser<'_> {
         let fewest = |axis: usize| self.shape[axis] / u64::from(tiles[axis]);
         let most = |axis: usize| self.shape[axis].div_ceil(tiles[axis].into()) + 1;
         (0..tiles.len()).any(|a| (0..a).any(|b| fewest(a) <= most(b) && fewest(b) <= most(a)))
+    }
+}
+
+/// How many of the `tiles` of a grid have a cell that `mask` does not give as land. It is at least one.
+fn tiles_at_sea(mask: &[u8], shape: &[u64], tiles: &[u32]) -> usize {
+    let mut has_sea = vec![false; tiles.iter().product::<u32>() as usize];
+    mark_sea(mask, shape, tiles, &mut has_sea);
+    has_sea.iter().filter(|&&it| it).count().max(1)
+}
+
+fn mark_sea(mask: &[u8], shape: &[u64], tiles: &[u32], has_sea: &mut [bool]) {
+    let (line, slab) = (mask.len() / shape[0] as usize, has_sea.len() / tiles[0] as usize);
+    for (nth, has_sea) in (0..).zip(has_sea.chunks_mut(slab)) {
+        let [start, end] = [nth, nth + 1].map(|it| Tile::start(shape[0], tiles[0], it) as usize);
+        let cells = &mask[start * line..end * line];
+        match shape.len() {
+            1 => has_sea[0] = has_sea[0] || cells.iter().any(|&cell| cell != 0),
+            _ => cells.chunks(line).for_each(|it| mark_sea(it, &shape[1..], &tiles[1..], has_sea)),
+        }
     }
 }
 
@@ -164,16 +227,8 @@ mod tests {
         width: u64,
         [workers, cores, round_trip_us]: [u32; 3],
     ) -> Chooser<'_> {
-        let (resources, tuning) =
-            (Resources { workers, cores, round_trip_us }, GrainTuning::DEFAULT);
-        Chooser {
-            shape,
-            width,
-            sea_share: 1.0,
-            resources,
-            tuning,
-            cells_max: TileCellsMax::COMPILED,
-        }
+        let resources = Resources { workers, cores, round_trip_us };
+        Chooser::new(shape, width, Sea::Share(1.0), resources, TileCellsMax::COMPILED)
     }
 
     fn tiles(shape: &[u64], width: u64, resources: [u32; 3]) -> Vec<u32> {
@@ -211,6 +266,28 @@ mod tests {
                 assert!(!it.may_be_square(&it.choose()), "{shape:?} on {resources:?}");
             }
         }
+    }
+
+    #[test]
+    fn a_small_grid_with_land_gets_one_tile_at_sea_for_each_core() {
+        let shape = [168, 360];
+        // Islands leave no tile out, and a continent leaves out a third.
+        let masks: [fn(usize) -> bool; 2] = [|cell| cell % 3 > 0, |cell| cell % 360 < 240];
+        for (is_sea, cores) in masks.into_iter().flat_map(|it| [(it, 16), (it, 32), (it, 48)]) {
+            let mask = Vec::from_iter((0..168 * 360).map(|cell| u8::from(is_sea(cell))));
+            let resources = Resources { workers: 1, cores, round_trip_us: 0 };
+            let it = Chooser::new(&shape, 4, Sea::Cells(&mask), resources, TileCellsMax::COMPILED);
+            assert_eq!(tiles_at_sea(&mask, &shape, &it.choose()), cores as usize);
+        }
+    }
+
+    #[test]
+    fn tiles_at_sea_are_counted_on_any_number_of_axes() {
+        let mut mask = [0; 5 * 4 * 3];
+        (mask[0], mask[3], mask[59]) = (1, 1, 1);
+        assert_eq!(tiles_at_sea(&mask, &[5, 4, 3], &[2, 2, 3]), 2);
+        assert_eq!(tiles_at_sea(&mask, &[5, 4, 3], &[1, 4, 1]), 3);
+        assert_eq!(tiles_at_sea(&mask, &[60], &[15]), 2);
     }
 
     #[test]
