@@ -11,6 +11,7 @@
 use std::ops::Range;
 
 use crate::land::Runs;
+use crate::rows::Rows;
 use crate::tile::Region;
 use crate::{Buffer, FieldId, Fold, Grid, PartitionId, Schema, Tile, Tiled};
 
@@ -62,8 +63,8 @@ impl<'a> Image<'a> {
             self.reader.visit(&target, |run| {
                 let source = strip.split_off(..run.len()).expect("the sender cut the same rows");
                 let target = &mut stored[run];
-                let cells = target.chunks_mut(cell_bytes).zip(source.rchunks(cell_bytes));
-                cells.for_each(|(to, from)| to.copy_from_slice(from));
+                let count = target.len() / cell_bytes;
+                Rows { start: 0, len: cell_bytes, stride: cell_bytes, count }.turn(source, target);
                 if self.tiled.orientation.is_vector {
                     target.chunks_mut(item_bytes).for_each(|item| item[item_bytes - 1] ^= 0x80);
                 }

@@ -42,6 +42,13 @@ impl Rows {
         self.copy((stored, self.start, self.stride), (packed, 0, self.len));
     }
 
+    /// Like [`Self::unpack`], but the last of `packed` comes first.
+    #[inline]
+    pub fn turn(self, packed: &[u8], stored: &mut [u8]) {
+        let last = packed.len().wrapping_sub(self.len);
+        self.copy((stored, self.start, self.stride), (packed, last, self.len.wrapping_neg()));
+    }
+
     #[inline]
     pub fn fill(self, stored: &mut [u8], byte: u8) {
         match self.len {
@@ -70,7 +77,7 @@ impl Rows {
         let ((to, mut target, to_stride), (from, mut source, from_stride)) = (to, from);
         for _ in 0..self.count {
             to[target..target + len].copy_from_slice(&from[source..source + len]);
-            (target, source) = (target + to_stride, source + from_stride);
+            (target, source) = (target + to_stride, source.wrapping_add(from_stride));
         }
     }
 }
