@@ -60,8 +60,8 @@ pub use backend::{Backend, Interrupt, Tenure, TilingBasis};
 pub use cluster::{Cluster, Events, Key, Status, job_spec, report_refusal};
 pub use error::{Error, Exit, Misuse, Result};
 pub use handle::{FieldRef, KernelRef, Scope, SubsetRef, TopologyRef, Value, Variable};
-pub use job::{ Sea,
-    Bookmark, DriverState, EarlyUses, FileAccess, FileTools, FileWatch, History, Job, Spared,
+pub use job::{
+    Bookmark, DriverState, EarlyUses, FileAccess, FileTools, FileWatch, History, Job, Sea, Spared,
     TrailUse,
 };
 pub use launch::{Captured, Launch, Param};

@@ -46,7 +46,9 @@ impl World {
         let sea_share = self.sea.iter().filter(|&&sea| sea).count() as f64 / self.sea.len() as f64;
         let grid = match tiles {
             Some(Size { x, y }) => Grid { auto: true, ..Grid::new(&[y, x]) },
-            None => job.auto_tiles(&[rows, columns], 1, Sea::Share(sea_share), TileCellsMax::COMPILED)?,
+            None => {
+                job.auto_tiles(&[rows, columns], 1, Sea::Share(sea_share), TileCellsMax::COMPILED)?
+            }
         };
         let grid = Grid { periodic: vec![false, true], ..grid };
         let has_sea = |id| {

@@ -16,10 +16,9 @@ use crate::{End, Error, Monitor, Session};
 
 /// How long a statement waits for others to share its message, unless the driver blocks first.
 const LINGER: Duration = Duration::from_millis(1);
-/// It waits this long instead while the cluster has this many statements in hand, since each
+/// It waits that long for each statement that the cluster has in hand, up to this many, since each
 /// message costs a write to the log.
-const LINGER_WHEN_AHEAD: Duration = Duration::from_millis(20);
-const AHEAD_STATEMENTS: u64 = 4096;
+const LINGERS_MAX: u64 = 50;
 /// The driver reconnects if the leader is silent for too long. That limit starts at the heartbeat
 /// timeout, and doubles up to this.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
@@ -117,8 +116,7 @@ impl Link {
                     }
                 }
             }
-            let is_ahead = self.session.lock().backlog() >= AHEAD_STATEMENTS;
-            let linger = if is_ahead { LINGER_WHEN_AHEAD } else { LINGER };
+            let linger = LINGER * self.session.lock().backlog().clamp(1, LINGERS_MAX) as u32;
             let _ = timeout(linger, self.urgent.notified()).await;
         }
     }

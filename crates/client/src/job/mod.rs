@@ -37,8 +37,8 @@ pub use self::files::{EarlyUses, FileAccess, FileTools, FileWatch, Spared, Trail
 use self::fingerprint::Fingerprinter;
 use self::import::Import;
 pub use self::scopes::{Bookmark, History};
-pub use self::tiling::Sea;
 use self::scratch::ScratchFields;
+pub use self::tiling::Sea;
 use crate::handle::Owner;
 use crate::session::{Cause, End, Session};
 use crate::{Backend, Error, Interrupt, Misuse, Monitor, Param, ReferenceBackend, Result};

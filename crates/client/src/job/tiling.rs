@@ -13,6 +13,9 @@ const PART_FACES_MAX: u64 = 576;
 const PARTS_MAX: u64 = 24_000;
 /// With fewer tiles than this for each core, one more than the others have doubles a core's stage.
 const FEW_TILES: f64 = 2.0;
+/// Such a job stops whenever one core is displaced. So a lone worker with more cores than this leaves
+/// one to the driver and the controllers, which are usually on its machine (`journal/short-tasks.md`).
+const CORES_USED_WHOLE: u32 = 16;
 /// Counting tiles on a larger mask would take seconds.
 const COUNTED_CELLS_MAX: usize = 1 << 22;
 
@@ -100,10 +103,13 @@ impl<'a> Chooser<'a> {
             }
         };
         let (sea_share, tuning) = (share.clamp(1e-3, 1.0), GrainTuning::DEFAULT);
-        let it = Self { shape, width, sea_share, mask: None, resources, tuning, cells_max };
-        let per_core = it.tiles_wanted() * sea_share / f64::from(resources.cores.max(1));
-        let is_counted = |mask: &&[u8]| mask.len() <= COUNTED_CELLS_MAX && per_core < FEW_TILES;
-        Self { mask: mask.filter(is_counted), ..it }
+        let mut it = Self { shape, width, sea_share, mask: None, resources, tuning, cells_max };
+        if it.tiles_wanted() * sea_share < FEW_TILES * f64::from(resources.cores) {
+            it.mask = mask.filter(|mask| mask.len() <= COUNTED_CELLS_MAX);
+            it.resources.cores -=
+                u32::from(resources.workers == 1 && resources.cores > CORES_USED_WHOLE);
+        }
+        it
     }
 
     /// Tries the counts near those of the ideal tile, and takes the best.
@@ -275,10 +281,19 @@ mod tests {
         let masks: [fn(usize) -> bool; 2] = [|cell| cell % 3 > 0, |cell| cell % 360 < 240];
         for (is_sea, cores) in masks.into_iter().flat_map(|it| [(it, 16), (it, 32), (it, 48)]) {
             let mask = Vec::from_iter((0..168 * 360).map(|cell| u8::from(is_sea(cell))));
-            let resources = Resources { workers: 1, cores, round_trip_us: 0 };
+            let resources = Resources { workers: 2, cores, round_trip_us: 0 };
             let it = Chooser::new(&shape, 4, Sea::Cells(&mask), resources, TileCellsMax::COMPILED);
             assert_eq!(tiles_at_sea(&mask, &shape, &it.choose()), cores as usize);
         }
+    }
+
+    #[test]
+    fn only_a_large_lone_worker_with_few_tiles_leaves_a_core() {
+        let count = |shape, workers, cores| count(chooser(shape, 4, [workers, cores, 0]));
+        assert_eq!(count(&[168, 360], 1, 32), 30);
+        assert_eq!(count(&[168, 360], 2, 32), 32);
+        assert_eq!(count(&[96, 96], 1, 16), 16);
+        assert_eq!(count(&[512, 720], 1, 32), 96);
     }
 
     #[test]

@@ -43,7 +43,7 @@ impl Tally {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Status {
     Busy,
-    /// It is idle and awake, and watches the queues and the network.
+    /// It is awake and between tasks, and watches the queues and the network.
     Spinning,
     Asleep,
     /// It is asleep on the network.

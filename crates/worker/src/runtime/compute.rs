@@ -16,9 +16,15 @@ use super::spin_policy::SpinPolicy;
 use crate::Core;
 use crate::engine::{Network, Reach, lock};
 
-/// An idle core with short tasks looks for one to borrow this often. Its own next task is usually
-/// nearer than that, and a borrowed one costs both cores microseconds of cache misses.
+/// An idle core looks for a task to borrow this often. Its own next task is usually nearer than
+/// that, and a borrowed one costs both cores microseconds of cache misses.
 const BORROW_INTERVAL: Duration = Duration::from_micros(4);
+/// A look costs every other core a cache miss, so looks that find nothing become as rare as this.
+const BORROW_INTERVAL_MAX: Duration = Duration::from_micros(32);
+
+/// How often a spare core looks at its queue. Only it may run some tasks of a partition that a
+/// patch is about to remove.
+const SPARE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A task is left for its own core while that is idle and awake. Another core takes it after this
 /// long plus the cost of a change of cores, since the first may have lost its CPU.
@@ -48,6 +54,7 @@ struct Thread<'a> {
     idle_since: Instant,
     polled: Instant,
     spin_policy: SpinPolicy,
+    borrow_interval: Duration,
 }
 
 pub fn run(shared: &Arc<Shared>, index: usize, owns_cpu: bool, observer: &dyn TaskObserver) -> ! {
@@ -65,6 +72,7 @@ pub fn run(shared: &Arc<Shared>, index: usize, owns_cpu: bool, observer: &dyn Ta
         idle_since: now,
         polled: now,
         spin_policy: SpinPolicy::new(),
+        borrow_interval: BORROW_INTERVAL,
     };
     shared.threads[index].get_or_init(std::thread::current);
     let mut core = Core::new(index);
@@ -74,14 +82,20 @@ pub fn run(shared: &Arc<Shared>, index: usize, owns_cpu: bool, observer: &dyn Ta
             thread.coalesce(None);
             thread.wait_for_task(&mut core);
         }
+        shared.board.signals.set_spinning(index, false);
         thread.coalesce(Some(&core));
         thread.pass_on();
         let elapsed = thread.execute(&mut core);
+        // Other cores would otherwise take the partition's next task as soon as it is queued.
+        shared.board.signals.set_spinning(index, true);
         let (ended, slack) = (thread.idle_since, core.slack(elapsed));
         thread.due = ended + coalesce::wait_allowed(slack, core.is_tight());
         if owns_cpu {
             thread.spin_policy.on_task_ended(slack);
-            core.is_tight().then(|| shared.on_tight_task_ended(ended));
+            // Waking takes longer than a short task, and with no peers no packet needs the CPU.
+            if core.is_tight() || !(core.runs_long_tasks() || shared.has_peers()) {
+                shared.on_tight_task_ended(ended);
+            }
         }
         thread.finish(&mut core, elapsed);
     }
@@ -146,17 +160,30 @@ impl Thread<'_> {
 
     /// Watches the board and the network, and sleeps now and then, until the core has a task.
     fn wait_for_task(&mut self, core: &mut Core) {
-        let signals = &self.shared.board.signals;
-        signals.set_spinning(self.index, true);
+        self.shared.board.signals.set_spinning(self.index, true);
         self.pass_on();
         while !self.spin(core) {
-            self.shared.sleep(self.index, &mut self.unflushed);
+            match self.shared.is_spare(self.index) {
+                true => self.stand_aside(),
+                false => self.shared.sleep(self.index, &mut self.unflushed),
+            }
             if self.start(core, Reach::Unattended) {
                 break;
             }
             self.pass_on();
         }
+    }
+
+    /// Leaves the CPU to controllers and drivers, which would otherwise displace a task that all
+    /// wait for. It counts as busy, since a sleeper costs the other cores a search after each task.
+    fn stand_aside(&mut self) {
+        let signals = &self.shared.board.signals;
         signals.set_spinning(self.index, false);
+        self.pass_on();
+        while self.shared.is_spare(self.index) && signals.queued(self.index) == 0 {
+            std::thread::park_timeout(SPARE_INTERVAL);
+        }
+        signals.set_spinning(self.index, true);
     }
 
     /// Returns true once the core has a task, or false once it has been idle for long enough to sleep.
@@ -164,31 +191,40 @@ impl Thread<'_> {
         let (shared, signals) = (self.shared, &self.shared.board.signals);
         let mut now = Instant::now();
         self.spin_policy.begin(now, shared.tight_task_ended());
-        let (mut looked, mut left_since) = (now, None);
-        loop {
+        // Another core's queue, which has had work at every look since that time.
+        let (mut looked, mut watched) = (now, None::<(usize, Instant)>);
+        while !shared.is_spare(self.index) {
             let has_mail = shared.has_peers() && shared.receive(&mut self.unflushed);
             let mut reach = (has_mail || signals.queued(self.index) > 0).then_some(Reach::Usual);
-            if core.runs_long_tasks() || now >= looked + BORROW_INTERVAL {
+            if now >= looked + self.borrow_interval {
                 looked = now;
-                left_since = (signals.queued_in_all() > 0).then(|| left_since.unwrap_or(now));
+                self.borrow_interval = BORROW_INTERVAL_MAX.min(self.borrow_interval * 9 / 8);
+                let others = (self.index..shared.board.cores()).chain(0..self.index);
+                let mut queues = watched.into_iter().chain(others.map(|other| (other, now)));
+                watched = queues.find(|&(other, _)| signals.queued(other) > 0);
                 let patience = HEAD_START + core.core_change_cost();
-                let others =
-                    |since| if now >= since + patience { Reach::Any } else { Reach::Unattended };
-                reach = reach.max(left_since.map(others));
+                reach = reach.max(watched.map(|(_, since)| match now >= since + patience {
+                    true => Reach::Any,
+                    false => Reach::Unattended,
+                }));
             }
             if let Some(reach) = reach {
                 if self.start(core, reach) {
+                    if reach > Reach::Usual {
+                        self.borrow_interval = BORROW_INTERVAL;
+                    }
                     return true;
                 }
                 self.pass_on();
             }
             // It may not sleep while any queue has work, so it stays until that is its to take.
-            if !self.spin_policy.goes_on(now, shared.is_resting()) && left_since.is_none() {
-                return false;
+            if !self.spin_policy.goes_on(now, shared.is_resting()) && watched.is_none() {
+                break;
             }
             std::hint::spin_loop();
             now = Instant::now();
         }
+        false
     }
 
     /// Runs a task and queues its halos. Returns how long that took.
