@@ -56,8 +56,9 @@ pub struct Load {
     pub cores: u32,
     /// The size of all its fields.
     pub state_bytes: u64,
-    /// The most that one machine has of that. A save lasts as long as the fullest machine needs.
-    pub machine_bytes_max: u64,
+    /// The share of that which sets a save's time. Machines take on each other's copies, so this is the
+    /// mean share, unless the fullest machine needs longer to send its own once.
+    pub machine_bytes: u64,
     /// How many iterations are committed.
     pub iterations: Iteration,
     /// How long its workers take to reach an order that is sequenced now.
@@ -206,7 +207,7 @@ impl Schedule {
         if self.rollbacks_unsaved > 0 {
             // Workers that are still restoring their state have not reported its size.
             load.state_bytes = load.state_bytes.max(self.load.state_bytes);
-            load.machine_bytes_max = load.machine_bytes_max.max(self.load.machine_bytes_max);
+            load.machine_bytes = load.machine_bytes.max(self.load.machine_bytes);
             // A restore uses up at most half of the interval, or the save would have no work in it.
             if load.is_restoring {
                 let earliest_ms = i128::from(now_ms) - i128::from(self.wait_ms() / 2);
@@ -294,7 +295,7 @@ impl Schedule {
         let cost_ms = self.meter.sample(took_ms).filter(|_| is_paused == Some(false));
         if let Some(is_paused) = is_paused {
             let (duration_ms, bytes) =
-                (now_ms.saturating_sub(reached_ms), self.load.machine_bytes_max);
+                (now_ms.saturating_sub(reached_ms), self.load.machine_bytes);
             self.timings.record(SaveTiming { is_paused, duration_ms, bytes, cost_ms });
         }
         // Time for which the job was held back is no part of the interval.
@@ -316,12 +317,16 @@ impl Schedule {
         self.meter.restart();
     }
 
-    /// Notes a rollback, which ends any pending checkpoint. Nothing is unsaved now, so the interval
-    /// starts afresh.
+    /// Notes that the job has dropped its unsaved work, and any pending checkpoint. The interval starts afresh.
+    pub fn on_restart(&mut self, now_ms: u64) {
+        (self.now_ms, self.interval_began_ms) = (now_ms, now_ms.into());
+        self.on_withdrawn();
+    }
+
+    /// Notes a restart that a failure has caused.
     pub fn on_rollback(&mut self, now_ms: u64) {
-        (self.now_ms, self.pending) = (now_ms, None);
+        self.on_restart(now_ms);
         self.count_rollback(now_ms.into(), true);
-        self.meter.restart();
     }
 
     /// The present choice.
@@ -352,7 +357,7 @@ impl Schedule {
                 if self.has_measured_cost() { "costs" } else { "is expected to cost" },
                 100.0 * share,
                 span(self.duration_ms()),
-                self.load.machine_bytes_max >> 20,
+                self.load.machine_bytes >> 20,
             )
         })
     }
@@ -452,7 +457,7 @@ impl Schedule {
         let gib = self.load.state_bytes as f64 / f64::from(1 << 30);
         let least_ms =
             COST_FIXED_MS + gib * COST_CORE_MS_PER_GIB / f64::from(self.load.cores.max(1));
-        let slowest_ms = SLOWNESS_MAX * (self.load.machine_bytes_max / ASSUMED_BYTES_PER_MS);
+        let slowest_ms = SLOWNESS_MAX * (self.load.machine_bytes / ASSUMED_BYTES_PER_MS);
         let guess_ms = COST_GUESS_SHARE * self.timings.latest_ms(&self.load).min(slowest_ms) as f64;
         self.timings.cost_ms().unwrap_or(guess_ms).max(least_ms)
     }

@@ -21,7 +21,7 @@ pub(super) struct SaveTiming {
     pub is_paused: bool,
     /// From when the workers came to its order, to its acknowledgement.
     pub duration_ms: u64,
-    /// What the fullest machine held.
+    /// The [`Load::machine_bytes`] that it saved.
     pub bytes: u64,
     /// The progress that it took from a job that ran beside it. Noise can make it negative.
     pub cost_ms: Option<i64>,
@@ -65,7 +65,7 @@ impl SaveTimings {
     /// How long the job would stand still for its next save.
     pub(super) fn paused_ms(&self, load: &Load) -> u64 {
         let hope = || Some((self.forecast_ms(false, load)? as f64 / SLOWDOWN.1) as u64);
-        let guess = load.machine_bytes_max / ASSUMED_BYTES_PER_MS;
+        let guess = load.machine_bytes / ASSUMED_BYTES_PER_MS;
         self.forecast_ms(true, load).or_else(hope).unwrap_or(guess)
     }
 
@@ -88,7 +88,7 @@ impl SaveTimings {
 
     fn forecast_ms(&self, is_paused: bool, load: &Load) -> Option<u64> {
         let SaveTiming { duration_ms, bytes, .. } = self.of_kind(is_paused)?;
-        Some(duration_ms + load.machine_bytes_max.saturating_sub(bytes) / ASSUMED_BYTES_PER_MS)
+        Some(duration_ms + load.machine_bytes.saturating_sub(bytes) / ASSUMED_BYTES_PER_MS)
     }
 
     fn of_kind(&self, is_paused: bool) -> Option<SaveTiming> {

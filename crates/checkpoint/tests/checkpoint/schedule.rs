@@ -45,7 +45,7 @@ fn load(machines: u32, bytes_each: u64) -> Load {
         machines,
         cores,
         state_bytes,
-        machine_bytes_max: bytes_each,
+        machine_bytes: bytes_each,
         iterations,
         lag_ms: 400,
         is_held: false,

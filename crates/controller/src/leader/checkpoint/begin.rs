@@ -100,11 +100,12 @@ impl Checkpointer {
         {
             self.next_observation_ms = now_ms + OBSERVE_EVERY_MS;
             let bytes = bytes_by_machine(job, ranks);
+            let mean = ranks.state_bytes() / bytes.len().max(1) as u64;
             let load = Load {
                 machines: job.allocation.iter().len().min(registry.node_conns().len()) as u32,
                 cores: job.allocation.cores,
                 state_bytes: ranks.state_bytes(),
-                machine_bytes_max: bytes.into_values().max().unwrap_or(0),
+                machine_bytes: bytes.into_values().map(|it| it / 2).fold(mean, u64::max),
                 iterations: job.run.committed_mark.iteration,
                 lag_ms: job.run.blocks_ahead() * block_us / 1000,
                 is_held: cap.is_holding(),

@@ -63,8 +63,9 @@ impl Checkpointer {
         self.saved = job.checkpoints.manifest.saved();
         match &mut self.schedule {
             _ if !job.is_running() => self.schedule = None,
-            Some(schedule) if !job.run.is_for_patch => schedule.on_rollback(now.ms),
-            _ => {
+            Some(schedule) if job.run.is_for_patch => schedule.on_restart(now.ms),
+            Some(schedule) => schedule.on_rollback(now.ms),
+            None => {
                 let since = |began_ms| now.wall_ms.saturating_sub(began_ms);
                 let age_ms = since(job.unsaved_from_ms());
                 let schedule = Schedule::new(&job.spec, job.save_timings, now.ms, age_ms);
