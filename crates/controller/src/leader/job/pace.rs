@@ -47,8 +47,10 @@ pub struct Pacer {
 }
 
 impl Pacer {
+    /// A log that shares its disk with a save stalls again and again, between quick writes. So the
+    /// estimate rises at once, and falls slowly (`journal/one-quiet-host.md`).
     pub fn on_logged(&mut self, latency_us: u64) {
-        self.log_latency_us = (3 * self.log_latency_us + latency_us) / 4;
+        self.log_latency_us = latency_us.max((15 * self.log_latency_us + latency_us) / 16);
     }
 
     /// The time that one block takes, once two commits have shown it.
