@@ -14,6 +14,8 @@ const REST: Duration = Duration::from_millis(400);
 pub struct Usage {
     /// CPU time so far.
     pub ran: Duration,
+    /// The time so far for which it was ready and had to wait. Linux adds each wait when it ends.
+    pub waited: Duration,
     /// Whether it is running or ready to.
     pub wants_cpu: bool,
 }
@@ -56,7 +58,9 @@ impl Starvation {
             self.worked = Some(now);
             return None;
         }
-        self.is_free = before.wants_cpu && usage.wants_cpu;
+        // A core whose job stutters may be awake at both looks, and have slept in between.
+        let has_waited = ran.is_zero() || usage.waited > before.waited + (now - then) / 2;
+        self.is_free = before.wants_cpu && usage.wants_cpu && has_waited;
         self.is_free.then(|| {
             let recent = self.freed.filter(|&(at, length)| now < at + 2 * length);
             let length = recent.map_or(FREEDOM_FIRST, |(_, length)| FREEDOM_MAX.min(2 * length));
@@ -86,7 +90,8 @@ mod tests {
         let look = |tenth| {
             ran += Duration::from_millis(ran_ms(tenth));
             let now = start + Duration::from_millis(100 * tenth);
-            Some((tenth, starvation.on_look(now, Usage { ran, wants_cpu })?))
+            let waited = (now - start).saturating_sub(ran) * u32::from(wants_cpu);
+            Some((tenth, starvation.on_look(now, Usage { ran, waited, wants_cpu })?))
         };
         (0..60).filter_map(look).collect()
     }
@@ -103,6 +108,16 @@ mod tests {
         let starved = |tenth| if tenth < 10 || tenth == 50 { 1 } else { 100 };
         let expected = [(1, Free), (6, Pin), (7, Free), (17, Pin), (50, Free), (55, Pin)];
         assert_eq!(changes(true, starved), expected);
+    }
+
+    #[test]
+    fn a_core_that_sleeps_between_two_looks_is_not_starved() {
+        let (mut starvation, start) = (Starvation::default(), Instant::now());
+        for count in 0..10 {
+            let [now, ran, waited] = [40, 5, 1].map(|ms| Duration::from_millis(ms * count));
+            let usage = Usage { ran, waited, wants_cpu: true };
+            assert_eq!(starvation.on_look(start + now, usage), None);
+        }
     }
 
     #[test]
@@ -123,7 +138,7 @@ mod tests {
             for _ in 0..tenths {
                 now += Duration::from_millis(100);
                 ran += Duration::from_millis(first_ran_ms);
-                cores[0].on_look(now, Usage { ran, wants_cpu: false });
+                cores[0].on_look(now, Usage { ran, ..Usage::default() });
                 cores[1].on_look(now, Usage { wants_cpu: second_wants_cpu, ..Usage::default() });
             }
             should_give_way(cores.iter(), now)

@@ -54,9 +54,11 @@ pub fn confine(thread: Pid, cpus: &CpuSet) -> io::Result<()> {
 /// What a thread and its processes have had of the CPU.
 pub fn usage(thread: Pid) -> Usage {
     family(thread).fold(Usage::default(), |sum, process| {
-        let ran_ns = read(process, "schedstat").split(' ').next().and_then(|ns| ns.parse().ok());
+        let counts = read(process, "schedstat");
+        let [ran_ns, waited_ns] = [0, 1].map(|it| counts.split(' ').nth(it)?.parse().ok());
         Usage {
             ran: sum.ran + Duration::from_nanos(ran_ns.unwrap_or(0)),
+            waited: sum.waited + Duration::from_nanos(waited_ns.unwrap_or(0)),
             // Where Linux keeps no count, a thread must not look as if it never ran.
             wants_cpu: sum.wants_cpu || ran_ns > Some(0) && read(process, "stat").contains(") R "),
         }
