@@ -3,6 +3,7 @@
 mod awaited;
 mod export;
 mod inventory;
+mod links;
 mod manifest;
 mod packs;
 mod routing;
