@@ -294,8 +294,7 @@ impl Schedule {
         let took_ms = now_ms.saturating_sub(began_ms);
         let cost_ms = self.meter.sample(took_ms).filter(|_| is_paused == Some(false));
         if let Some(is_paused) = is_paused {
-            let (duration_ms, bytes) =
-                (now_ms.saturating_sub(reached_ms), self.load.machine_bytes);
+            let (duration_ms, bytes) = (now_ms.saturating_sub(reached_ms), self.load.machine_bytes);
             self.timings.record(SaveTiming { is_paused, duration_ms, bytes, cost_ms });
         }
         // Time for which the job was held back is no part of the interval.

@@ -214,6 +214,14 @@ fn a_rollback_starts_the_interval_afresh_and_repeated_ones_shorten_it() {
     assert!(!schedule.is_due(344_999));
 }
 
+#[test]
+fn a_restart_for_a_patch_starts_the_interval_afresh_and_is_no_failure() {
+    let mut schedule = new(&spec(None, 60_000), 0);
+    schedule.observe(0, load(8, 2_500_000_000));
+    [7_000, 21_000].into_iter().for_each(|at_ms| schedule.on_restart(at_ms));
+    assert!(!schedule.is_due(80_999) && schedule.is_due(81_000));
+}
+
 /// What a save takes in a pause, what it takes beside the job, and the job's pace meanwhile in percent.
 type Save = (u64, u64, u64);
 

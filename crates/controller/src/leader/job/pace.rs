@@ -161,3 +161,20 @@ impl Pacer {
         *self.horizon.insert(horizon)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stall_of_the_log_outlasts_a_few_quick_writes_but_not_many() {
+        let mut pacer = Pacer::default();
+        let mut after = |count, latency_us| {
+            (0..count).for_each(|_| pacer.on_logged(latency_us));
+            4 * pacer.log_latency_us
+        };
+        after(1, 500_000);
+        assert!(after(10, 2_000) > 1_000_000);
+        assert!(after(30, 2_000) < AHEAD_US_MIN);
+    }
+}
