@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the ocean on one host, whose stores and controllers share a disk, and says where the time went.
+"""Runs the ocean on one host, with one disk for everything, and says where the time went.
 
     quiet_host.py target/release/stencil --grid 10x7 --state-mib 119 --steps 3300
 
