@@ -61,7 +61,7 @@ int main(int argc, char **argv) {
         }
         if (step == steps) break;
         for (int i = 0; i < words_in(step); i++) sent[i] = mix(state, i);
-        if (!strcmp(mode, "unrepeatable")) sent[0] = clock();
+        if (!strcmp(mode, "unrepeatable")) sent[0] = getpid();
         MPI_Isend(sent, words_in(step), MPI_LONG_LONG, (rank + 1) % ring, RING, MPI_COMM_WORLD, &request);
         /* The result depends on the order in which rank 0 takes these. */
         if (step % 10 == 0 && rank > 0) MPI_Send(&state, 1, MPI_LONG_LONG, 0, NEWS, MPI_COMM_WORLD);
@@ -74,7 +74,7 @@ int main(int argc, char **argv) {
         fflush(log);
         if (!strcmp(mode, "history") && rank == 1 && step % 20 == 0) write_history(step, state);
         /* What is only printed may differ in a replay. */
-        if (rank == 0 && step % 10 == 0) fprintf(stderr, "clock %ld\n", (long)clock());
+        if (rank == 0 && step % 10 == 0) fprintf(stderr, "clock %ld %d\n", (long)clock(), getpid());
         usleep(5000);
         /* This mode's next argument is the process of a worker whose machine is slow. */
         if (!strcmp(mode, "slow") && getppid() == atoi(argv[3])) usleep(45000);
