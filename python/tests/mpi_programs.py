@@ -6,7 +6,7 @@ Each rank has straight-line code of its own. It writes what it sees to the file 
 from dataclasses import dataclass
 
 LENGTH = 4000
-HANDLES = ("Comm", "Group", "Datatype", "Op", "Request", "File")
+HANDLES = ("Comm", "Group", "Datatype", "Op", "Request", "File", "Errhandler")
 BINDINGS = {
     "mpif.h": "implicit none\ninclude 'mpif.h'",
     "mpi": "use mpi\nimplicit none",
@@ -33,12 +33,16 @@ class Whole:
     array: str
 
 
+class Ranges(tuple):
+    """Triples of a first rank, a last rank and a stride."""
+
+
 class Wide(int):
     """An MPI_Aint or MPI_Offset."""
 
 
 # A string is a name. A list is an array that the call reads, and bytes are a text.
-Argument = Item | Whole | int | str | bytes | list["Argument"]
+Argument = Item | Whole | Ranges | int | str | bytes | list["Argument"]
 
 C_PROGRAM = """
 #include <mpi.h>
@@ -69,8 +73,9 @@ void compose(void *left, void *right, int *count, MPI_Datatype *type) {{
     for (int *f = left, *g = right, i = 0; i < *count; i++, f += 2, g += 2)
         g[1] = (f[0] * g[1] + f[1]) & 1023, g[0] = f[0] * g[0] & 1023;
 }}
+void complain(MPI_Comm *comm, int *code, ...) {{ MPI_Abort(*comm, *code); }}
 int main(int argc, char **argv) {{
-    MPI_Init_thread(&argc, &argv, MPI_THREAD_FUNNELED, o);
+    MPI_Init_thread(&argc, &argv, MPI_THREAD_SINGLE, o);
     MPI_Comm_rank(MPI_COMM_WORLD, &me);
     sprintf(text, "out.%d", me);
     out = fopen(text, "w");
@@ -83,6 +88,10 @@ FORTRAN_PROGRAM = """
 subroutine compose(f, g, count, type)
   integer :: count, type, f(2, count), g(2, count)
   g(2, :) = iand(f(1, :) * g(2, :) + f(2, :), 1023); g(1, :) = iand(f(1, :) * g(1, :), 1023)
+end subroutine
+subroutine complain(comm, code)
+  integer :: comm, code
+  error stop
 end subroutine
 program generated
 {binding}
@@ -159,6 +168,12 @@ class Program:
                 return f"{array}({':, ' * is_matrix}{index})"
             case Whole(array):
                 return array
+            case Ranges() if self.is_c:
+                return f"(int[][3]){str([*argument]).translate(str.maketrans('[]()', '{}{}'))}"
+            case Ranges():
+                return (
+                    f"reshape({[it for triple in argument for it in triple]}, [3, {len(argument)}])"
+                )
             case list():
                 items = ", ".join(map(self.spell, argument or [0]))
                 kinds = {Wide: "MPI_Aint", str: "MPI_Datatype", Item: "MPI_Datatype"}
@@ -178,9 +193,10 @@ class Program:
         elif self.language == "mpi_f08":
             handles = [f"type(MPI_{it}) :: {it}(0:31)" for it in (*HANDLES, "status")]
             handles.append("procedure(MPI_User_function) :: compose")
+            handles.append("procedure(MPI_Comm_errhandler_function) :: complain")
         else:
             handles = [f"integer :: {it}(0:31)" for it in HANDLES]
-            handles += ["integer :: status(MPI_STATUS_SIZE, 0:31)", "external :: compose"]
+            handles += ["integer :: status(MPI_STATUS_SIZE, 0:31)", "external :: compose, complain"]
         branch = "if (me == {}) {{\n{}\n}}" if self.is_c else "if (me == {}) then\n{}\nend if"
         return (C_PROGRAM if self.is_c else FORTRAN_PROGRAM).format(
             binding=BINDINGS.get(self.language),

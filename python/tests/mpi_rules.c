@@ -22,6 +22,11 @@ static int take(int from) {
     return value;
 }
 
+static void complain(MPI_Comm *comm, int *code, ...) {
+    printf("the handler was called: %d %d\n", *comm != WORLD, *code == MPI_ERR_OTHER);
+    MPI_Abort(*comm, 6);
+}
+
 int main(int argc, char **argv) {
     int v[4] = {0}, flag = 0;
     char text[MPI_MAX_LIBRARY_VERSION_STRING];
@@ -67,8 +72,7 @@ int main(int argc, char **argv) {
         MPI_Comm_split_type(WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &comm);
         MPI_Comm_size(comm, v);
         if (rank == 2) {
-            double began = MPI_Wtime();
-            printf("%d %g %g ", *v, began, (MPI_Wtime() - began) / MPI_Wtick());
+            printf("%d %g %g ", *v, MPI_Wtime(), MPI_Wtick());
             MPI_Get_processor_name(text, v), printf("%s %d ", text, *v);
             MPI_Error_string(MPI_SUCCESS, text, v), printf("%s ", text);
             MPI_Get_library_version(text, v), printf("%.7s", text);
@@ -112,6 +116,28 @@ int main(int argc, char **argv) {
             give(1, 0), MPI_Test(r, v + 2, MPI_STATUS_IGNORE);
             printf("%d %d %d", v[0], v[1], v[2]);
         }
+    }
+    CASE("some") {
+        if (rank) give(0, rank);
+        else {
+            int count, indexes[3];
+            for (int i = 0; i < 3; i++) MPI_Irecv(v + i, 1, MPI_INT, 3 - i, 0, WORLD, r + i);
+            MPI_Waitsome(3, r, &count, indexes, MPI_STATUSES_IGNORE);
+            for (int i = 0; i < count; i++) printf("%d ", v[indexes[i]]);
+        }
+    }
+    CASE("handler") {
+        MPI_Errhandler handler;
+        MPI_Comm_create_errhandler(complain, &handler), MPI_Comm_dup(WORLD, &comm);
+        MPI_Comm_set_errhandler(comm, handler), MPI_Errhandler_free(&handler);
+        MPI_Send(v, 1, MPI_INT, 4, 0, comm);
+    }
+    CASE("restarted") MPI_Recv_init(v, 1, MPI_INT, 0, 0, WORLD, r), MPI_Start(r), MPI_Start(r);
+    CASE("abandoned") MPI_Irecv(v, 1, MPI_INT, 0, 0, WORLD, r), MPI_Request_free(r);
+    CASE("ranges") {
+        MPI_Group group;
+        MPI_Comm_group(WORLD, &group);
+        MPI_Group_range_incl(group, 1, (int[][3]){{0, 2000000000, 1}}, &group);
     }
     CASE("deadlock") take(rank ? 0 : MPI_ANY_SOURCE);
     CASE("truncated") MPI_Send(v, 2, MPI_INT, rank ^ 1, 0, WORLD), take(rank ^ 1);

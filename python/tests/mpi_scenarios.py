@@ -6,7 +6,7 @@ The arrays `a` and `x` are sent, and `b` and `y` receive. `o`, `flag` and `wide`
 import math
 import random
 
-from mpi_programs import LENGTH, Argument, Item, Program, Whole, Wide
+from mpi_programs import LENGTH, Argument, Item, Program, Ranges, Whole, Wide
 
 A, B, X, Y = (~Item(name, LENGTH // 2) for name in "abxy")
 OUT, FLAG, STATUS, REQUEST = (~Item(name) for name in ("o", "flag", "status", "Request"))
@@ -76,6 +76,73 @@ class Scenarios:
         self.all("MPI_Finalized", ~Item("flag", 1))
         self.all("MPI_Comm_set_errhandler", self.comm, "MPI_ERRORS_ARE_FATAL")
 
+    def try_error_handlers(self) -> None:
+        own, found = Item("Errhandler"), Item("Errhandler", 1)
+        self.all("MPI_Comm_create_errhandler", "complain", ~own)
+        self.all("MPI_Comm_set_errhandler", self.comm, own)
+        self.all("MPI_Comm_dup", self.comm, ~self.child)
+        self.all("MPI_Comm_set_errhandler", self.comm, "MPI_ERRORS_ARE_FATAL")
+        for comm, expected in (self.child, own), (self.comm, "MPI_ERRORS_ARE_FATAL"):
+            self.all("MPI_Comm_get_errhandler", comm, ~found)
+            self.show_whether_same(found, expected)
+            self.all("MPI_Errhandler_free", ~found)
+        self.all("MPI_Errhandler_free", ~own)
+        self.show_whether_same(own, "MPI_ERRHANDLER_NULL")
+        self.all("MPI_Comm_free", ~self.child)
+
+    def show_whether_same(self, first: Argument, second: Argument) -> None:
+        test = f"{self.program.spell(first)} == {self.program.spell(second)}"
+        for member in self.members:
+            self.program.add(member, f"*flag = {test}", f"flag(0) = {test}")
+        self.show()
+
+    def try_sized_datatypes(self) -> None:
+        for kind, sizes in ("INTEGER", [1, 2, 4, 8]), ("REAL", [4, 8]), ("COMPLEX", [8, 16]):
+            size = self.draw.choice(sizes)
+            self.all("MPI_Type_match_size", f"MPI_TYPECLASS_{kind}", size, ~Item("Datatype"))
+            self.all("MPI_Type_size", Item("Datatype"), OUT)
+            self.all("MPI_Allreduce", X, Y, 1, Item("Datatype"), "MPI_SUM", "MPI_COMM_SELF")
+            self.show()
+
+    def try_persistent_requests(self) -> None:
+        peers, both = ["MPI_PROC_NULL", *self.ranks, "MPI_PROC_NULL"], (2, Whole("Request"))
+        for rank in self.ranks:
+            self.one(rank, "MPI_Recv_init", B, 7, INT, peers[rank], 3, self.comm, REQUEST)
+            sent = A, 5, INT, peers[rank + 2], 3, self.comm
+            self.one(rank, "MPI_Send_init", *sent, ~Item("Request", 1))
+        for _ in range(3):
+            self.all("fill", self.draw.randrange(1000))
+            self.all("MPI_Waitany", *both, ~Item("o", 3), "MPI_STATUS_IGNORE")
+            for rank in self.ranks:
+                if self.toss():
+                    self.one(rank, "MPI_Startall", *both)
+                else:
+                    self.one(rank, "MPI_Start", ~Item("Request", 1))
+                    self.one(rank, "MPI_Start", REQUEST)
+                self.finish(rank)
+                self.show_status(rank)
+            self.all("MPI_Waitall", *both, "MPI_STATUSES_IGNORE")
+        for index in range(2):
+            self.all("MPI_Request_free", ~Item("Request", index))
+        self.show_whether_same(Item("Request"), "MPI_REQUEST_NULL")
+
+    def try_ready_sends(self) -> None:
+        for rank in self.ranks:
+            for tag in range(3):
+                source = (rank - 1) % self.size, tag, self.comm
+                self.one(
+                    rank, "MPI_Irecv", ~Item("b", 9 * tag), 9, INT, *source, ~Item("Request", tag)
+                )
+        self.all("MPI_Barrier", self.comm)
+        for rank in self.ranks:
+            to, request = (rank + 1) % self.size, ~Item("Request", 3)
+            self.one(rank, "MPI_Rsend", A, 4, INT, to, 0, self.comm)
+            self.one(rank, "MPI_Isend", A, 5, INT, to, 1, self.comm, request)
+            self.one(rank, "MPI_Request_free", request)
+            self.one(rank, "MPI_Irsend", A, 6, INT, to, 2, self.comm, request)
+        self.all("MPI_Waitall", 4, Whole("Request"), "MPI_STATUSES_IGNORE")
+        self.all("MPI_Barrier", self.comm)
+
     def try_dimensions(self) -> None:
         for _ in range(6):
             self.one(0, "fill", 0)
@@ -123,6 +190,7 @@ class Scenarios:
         if self.size == 1:
             return
         asker, peer = self.draw.sample(self.ranks, 2)
+        some = 3, Whole("Request"), ~Item("o", 3), Whole("a"), Whole("status")
         for n in range(3):
             self.one(
                 asker, "MPI_Irecv", ~Item("b", n), 1, INT, peer, n, self.comm, ~Item("Request", n)
@@ -132,8 +200,14 @@ class Scenarios:
             self.one(asker, "MPI_Send", A, 1, INT, peer, 0, self.comm)
             self.one(peer, "MPI_Recv", B, 1, INT, asker, 0, self.comm, "MPI_STATUS_IGNORE")
             self.one(peer, "MPI_Send", A, 1, INT, asker, n, self.comm)
-            self.one(asker, "MPI_Waitany", 3, Whole("Request"), ~Item("o", 3), STATUS)
+            if n == 1:
+                self.one(asker, "MPI_Waitsome", *some)
+                # Open MPI's Fortran binding also writes beyond the indexes that it returns.
+                self.program.add(self.members[asker], "o[4] = a[0]", "o(4) = a(0)")
+            else:
+                self.one(asker, "MPI_Waitany", 3, Whole("Request"), ~Item("o", 3), STATUS)
             self.show_status(asker)
+        self.one(asker, "MPI_Waitsome", *some)
         self.one(asker, "MPI_Waitall", 3, Whole("Request"), "MPI_STATUSES_IGNORE")
 
     def try_a_chain(self) -> None:
@@ -189,7 +263,7 @@ class Scenarios:
             (X, Y, "SUM PROD", "DOUBLE_COMPLEX"),
         ]
         self.all("MPI_Op_create", "compose", False, ~Item("Op"))
-        for name in ("Allreduce", "Iallreduce", "Reduce"):
+        for name in ("Allreduce", "Iallreduce", "Reduce", "Scan"):
             self.reduce(name, A, B, Item("Op"), "MPI_2INTEGER")
             for sent, received, *choices in self.draw.sample(cases, 2 if self.depth else 6):
                 op, kind = (f"MPI_{self.draw.choice(it.split())}" for it in choices)
@@ -227,6 +301,7 @@ class Scenarios:
             ("MPI_Type_vector", 3, lengths[0], 3 * sign, old),
             ("MPI_Type_create_hvector", 2, lengths[0], Wide(2 * room * sign), old),
             ("MPI_Type_indexed", 3, [*lengths[:2], 0], self.places(3, 2), old),
+            ("MPI_Type_create_indexed_block", 3, lengths[0], self.places(3, 2), old),
             ("MPI_Type_create_struct", 3, lengths, offsets, [old, "MPI_CHARACTER", "MPI_REAL8"]),
             ("MPI_Type_create_subarray", *self.subarray(), INT),
             ("MPI_Type_create_resized", old, Wide(8 * sign), Wide(room)),
@@ -325,6 +400,17 @@ class Scenarios:
             for group in whole, part, rest:
                 self.all("MPI_Group_free", ~group)
             self.use_child(ranks)
+
+    def derive_from_ranges(self) -> None:
+        whole, part = Item("Group"), Item("Group", 1)
+        last, stride = self.size - 1, self.draw.randint(1, 3)
+        ranges = [(last, 0, -2)] + [(self.size % 2, last, 2 * stride)] * (self.size > 1)
+        self.all("MPI_Comm_group", self.comm, ~whole)
+        self.all("MPI_Group_range_incl", whole, len(ranges), Ranges(ranges), ~part)
+        self.all("MPI_Comm_create", self.comm, part, ~self.child)
+        self.use_child(
+            [it for a, b, by in ranges for it in range(a, b + (1 if by > 0 else -1), by)]
+        )
 
     def derive_a_grid(self) -> None:
         rows = self.draw.randint(1, min(3, self.size))

@@ -6,6 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from mpi_lab import build_loop, running
 from mpi_scenarios import generate
 from support import HERE, PATIENCE_S, finish, run, start
 
@@ -56,6 +57,65 @@ def test_a_generated_program_writes_what_it_does_under_open_mpi(seed, tmp_path):
         assert found[name].split(b"\n") == content.split(b"\n"), name
 
 
+OBJECTS = """
+#ifndef LAST
+#define LAST -1
+#endif
+#define WORLD MPI_COMM_WORLD
+unsigned state, sent[6], received[4], sum;
+MPI_Request kept[2], brief[2];
+MPI_Datatype picked, word;
+MPI_Errhandler handler, found;
+MPI_Comm odd;
+void complain(MPI_Comm *comm, int *code, ...) { abort(); }
+
+/* What this makes, and the receive that it starts, are part of every image. */
+void prepare() {
+    MPI_Group all, part;
+    MPI_Comm_group(WORLD, &all), MPI_Group_range_incl(all, 1, (int[][3]){{3, 1, -2}}, &part);
+    MPI_Comm_create_errhandler(complain, &handler), MPI_Comm_set_errhandler(WORLD, handler);
+    MPI_Comm_create(WORLD, part, &odd), MPI_Type_match_size(MPI_TYPECLASS_INTEGER, 4, &word);
+    MPI_Type_create_indexed_block(2, 2, (int[]){4, 1}, word, &picked), MPI_Type_commit(&picked);
+    MPI_Send_init(sent, 1, picked, (me + 1) % 4, 0, WORLD, kept);
+    MPI_Recv_init(received, 4, word, (me + 3) % 4, 0, WORLD, kept + 1), MPI_Startall(2, kept);
+}
+
+void advance() {
+    int count = 0, indexes[2];
+    while (count != MPI_UNDEFINED) MPI_Waitsome(2, kept, &count, indexes, MPI_STATUSES_IGNORE);
+    for (int i = 0; i < 4; i++) state = state * 31 + received[i] + me;
+    for (int i = 0; i < 6; i++) sent[i] = state + i;
+    MPI_Startall(2, kept);
+    MPI_Scan(MPI_IN_PLACE, &state, 1, MPI_UNSIGNED, MPI_SUM, me % 2 ? odd : MPI_COMM_SELF);
+    MPI_Irecv(&sum, 1, word, me ^ 1, 1, WORLD, brief), MPI_Barrier(WORLD);
+    if (me % 2) MPI_Rsend(&state, 1, word, me ^ 1, 1, WORLD);
+    else MPI_Irsend(&state, 1, word, me ^ 1, 1, WORLD, brief + 1), MPI_Request_free(brief + 1);
+    MPI_Wait(brief, MPI_STATUS_IGNORE), MPI_Barrier(WORLD), MPI_Comm_get_errhandler(WORLD, &found);
+    state += sum + (found == handler), MPI_Errhandler_free(&found);
+    if (step == LAST) creat("end", 0644);
+}"""
+ENDING = """
+MPI_Waitall(2, kept, MPI_STATUSES_IGNORE), MPI_Request_free(kept), MPI_Request_free(kept + 1);
+MPI_Reduce(&state, &sum, 1, MPI_UNSIGNED, MPI_BXOR, 0, WORLD);
+if (!me) printf("%d %u", step - 1, sum)"""
+
+
+def test_lasting_objects_give_open_mpis_result_through_rollbacks(own_cluster, tmp_path):
+    build_loop(tmp_path, OBJECTS, "prepare()", "advance()", ENDING)
+    with running(own_cluster, tmp_path, ranks=4) as job:
+        job.roll_back()
+        job.roll_back()
+        printed = job.end()
+    (tmp_path / "end").unlink()
+    build = ["mpicc", "-w", f"-DLAST={printed.split()[0]}", "model.c"]
+    options = {"cwd": tmp_path, "input": "", "text": True, "timeout": PATIENCE_S}
+    for line in build, [*OPEN_MPI.split(), "-n", "4", "./a.out"]:
+        theirs = subprocess.check_output(
+            line, env=os.environ | {"TMPDIR": str(tmp_path)}, **options
+        )
+    assert printed == theirs
+
+
 def test_every_call_is_in_a_test():
     header = Path(run("mpicc", "--include-folder")[0].strip(), "mpi.h").read_text()
     calls = set(re.findall(r"^(?:int|double) (MPI_\w+)\(", header, re.M))
@@ -72,7 +132,8 @@ def test_every_call_is_in_a_test():
         ("posted", "1 2 3"),
         ("polling", "1 4"),
         ("farm", "1 2 3 1 2 3 1 2"),
-        ("identity", "1 1e-06 1 rank2 5 MPI_SUCCESS Stencil"),
+        ("identity", "1 0 1e-06 rank2 5 MPI_SUCCESS Stencil"),
+        ("some", "3 2 1"),
         ("large", str(3 << 20)),
         ("synchronous", "1"),
         ("synchronous-to-blocked", "3"),
@@ -101,6 +162,9 @@ def test_every_reduction_adds_in_the_documented_order(rules):
         ("operator", "does not provide this operator for this datatype"),
         ("swapped", "is not an MPI_Datatype"),
         ("nobody", "MPI_Send: there is no rank 4"),
+        ("restarted", "MPI_Start: the request is still active"),
+        ("abandoned", "MPI_Request_free: wait for a receive"),
+        ("ranges", "MPI_Group_range_incl: there is no rank 4"),
         ("null", "the MPI_Comm is null"),
     ],
 )
@@ -110,6 +174,57 @@ def test_a_bad_call_ends_the_job(rules, case, message):
 
 def test_an_abort_gives_its_code(rules):
     assert "MPI_Abort" in rules("abort", code=7)[1]
+
+
+def test_a_programs_error_handler_is_called(rules):
+    printed, errors = rules("handler", code=6)
+    assert "the handler was called: 1 1" in printed and "there is no rank 4" in errors
+
+
+THREADS = """
+#include <iostream>
+#include <mpi.h>
+int main(int argc, char **argv) {
+    int level, threads = 0;
+    MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &level);
+#pragma omp parallel num_threads(3) reduction(+ : threads)
+    threads++;
+    std::cout << (level == MPI_THREAD_FUNNELED ? "funneled " : "single ") << threads << std::endl;
+    return MPI_Finalize();
+}"""
+
+
+@pytest.mark.parametrize(("option", "printed"), [("-fopenmp", "funneled 1"), ("-O1", "single 1")])
+def test_a_program_is_told_the_truth_about_threads(tmp_path, option, printed):
+    (tmp_path / "a.cpp").write_text(THREADS)
+    run("mpicxx", option, "a.cpp", cwd=tmp_path)
+    variables = os.environ | {"OMP_NUM_THREADS": "4"}
+    found, errors = run("mpirun", "--reference", "-n", 1, "./a.out", cwd=tmp_path, env=variables)
+    assert found.strip() == printed and "OMP_NUM_THREADS is ignored" in errors
+
+
+PERSISTENT_SECTIONS = """
+use mpi
+integer :: e, r(2), a(2, 3), b(2, 3)
+call MPI_Init(e)
+b = 0
+call MPI_Send_init(a(1, :), 3, MPI_INTEGER, 0, 0, MPI_COMM_SELF, r(1), e)
+call MPI_Recv_init(b(2, :), 3, MPI_INTEGER, 0, 0, MPI_COMM_SELF, r(2), e)
+do i = 1, 2
+  a = reshape([1, 2, 3, 4, 5, 6], [2, 3]) * i
+  call MPI_Startall(2, r, e)
+  call MPI_Waitall(2, r, MPI_STATUSES_IGNORE, e)
+end do
+print *, b
+call MPI_Finalize(e)
+end"""
+
+
+def test_persistent_requests_follow_array_sections(tmp_path):
+    (tmp_path / "a.f90").write_text(PERSISTENT_SECTIONS)
+    run("mpif90", "a.f90", cwd=tmp_path)
+    printed, _ = run("mpirun", "--reference", "-n", 1, "./a.out", cwd=tmp_path)
+    assert printed.split() == ["0", "2", "0", "6", "0", "10"]
 
 
 FIXED_FORM = """\

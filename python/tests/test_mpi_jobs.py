@@ -285,6 +285,8 @@ def test_waiting_for_a_message_that_nobody_sends_is_a_deadlock(model, where, tmp
         ("-n 0 true", 2, "1..=1024"),
         ("-n 2 -x NOT_SET ./model", 2, "NOT_SET=VALUE"),
         ("-n 2 --resume-from . ./model", 2, "needs --cluster and --name"),
+        ("-n 2 ./model : -n 2 ./model", 2, "all ranks of a job run one program"),
+        ("-n 2 -x OMP_NUM_THREADS=2 ./model", 2, "OMP_NUM_THREADS must be 1"),
         ("-n 2 true", 2, "stencil mpicc"),
     ],
 )

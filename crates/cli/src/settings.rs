@@ -34,7 +34,7 @@ fn own_words<'a>(command: &Command, args: &'a [OsString]) -> &'a [OsString] {
         command.clone().ignore_errors(true).try_get_matches_from(args).unwrap_or_default();
     let passed = match matches.subcommand() {
         Some(("mpirun", inner)) => inner.get_raw("command"),
-        Some(("mpicc" | "mpif90", inner)) => inner.get_raw("arguments"),
+        Some(("mpicc" | "mpicxx" | "mpif90", inner)) => inner.get_raw("arguments"),
         _ => None,
     };
     &args[..args.len() - passed.map_or(0, |it| it.len())]

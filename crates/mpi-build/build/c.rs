@@ -28,7 +28,9 @@ fn parameter_type(parameter: &Parameter) -> String {
     let base = match &*parameter.base {
         "i32" | "Flag" => "int",
         "OldAint" => "MPI_Aint",
-        "OutIndex" => "int *",
+        "OutIndex" | "OutIndexes" => "int *",
+        "Ranges" => "int [][3]",
+        "ErrorFunction" => "MPI_Comm_errhandler_function *",
         "Choice" => "const void *",
         "OutChoice" | "OnlyInC" => "void *",
         "Text" => "const char *",

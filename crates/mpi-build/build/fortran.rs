@@ -12,6 +12,11 @@ type(c_ptr), value :: invec, inoutvec
 integer :: len
 type(MPI_Datatype) :: datatype
 end subroutine
+subroutine MPI_Comm_errhandler_function(comm, error_code)
+import
+type(MPI_Comm) :: comm
+integer :: error_code
+end subroutine
 end interface";
 
 /// How a binding declares handles and statuses.
@@ -117,11 +122,13 @@ fn declare(Parameter { name, wrapper, base }: &Parameter, handles: Handles) -> S
             );
         }
         "Status" if handles == Handles::Integers => return format!("integer :: {name}(*)"),
+        "OutIndexes" => return format!("integer :: {name}(*)"),
+        "Ranges" => return format!("integer :: {name}(3, *)"),
         "i32" | "OldAint" | "OutIndex" => "integer",
         "Flag" => "logical",
         "Aint" | "Offset" => "integer(8)",
         "Text" | "OutText" => "character(*)",
-        "UserFunction" => "external",
+        "UserFunction" | "ErrorFunction" => "external",
         _ if handles == Handles::Integers => "integer",
         handle => &format!("type(MPI_{handle})"),
     };

@@ -40,16 +40,20 @@ fn build_library(out: &Path) -> Result {
     cargo.args(["--", "--cfg=mpi_library"]).arg(format!("--emit=obj={}", object.display()));
     cargo.env("STENCIL_MPI_SYMBOLS", out.join("symbols.rs")).env_remove("RUSTC_WORKSPACE_WRAPPER");
     run(&mut cargo)?;
-    let object = avoid_the_programs_heap(&object)?;
+    let object = rename_symbols(&object)?;
     run(Command::new("ar").arg("crsD").arg(out.join("libstencil_mpi.a")).arg(object))
 }
 
-/// Copies the object, with its calls renamed as `mpi-calls/src/heap.rs` describes.
-fn avoid_the_programs_heap(object: &Path) -> Result<PathBuf> {
+/// Copies the object, with its calls renamed as `heap.rs` and `system_clocks.rs` in `mpi-calls` describe.
+fn rename_symbols(object: &Path) -> Result<PathBuf> {
     let (mut objcopy, copy) = (Command::new("objcopy"), object.with_file_name("stencil_mpi.o"));
-    for name in ["opendir", "fdopendir", "dirfd", "readdir64", "closedir", "realpath", "free"] {
+    for name in "opendir fdopendir dirfd readdir64 closedir realpath free clock_gettime".split(' ')
+    {
         objcopy.arg(format!("--redefine-sym={name}=stencil_mpi_{name}"));
         objcopy.arg(format!("--redefine-sym=stencil_mpi_plain_{name}={name}"));
+    }
+    for name in ["clock_gettime", "gettimeofday", "time", "clock", "getrusage", "system"] {
+        objcopy.arg(format!("--weaken-symbol={name}"));
     }
     run(objcopy.arg(object).arg(&copy)).map(|()| copy)
 }

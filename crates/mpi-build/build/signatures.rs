@@ -34,9 +34,11 @@ pub struct Parameter {
 }
 
 impl Call {
-    /// Whether it writes to this buffer after it has returned.
-    pub fn writes_later(&self, parameter: &Parameter) -> bool {
-        parameter.base == "OutChoice" && self.parameters.iter().any(|it| it.base == "Request")
+    /// Whether it uses this buffer after it has returned. Only a persistent send reads one then.
+    pub fn uses_later(&self, parameter: &Parameter) -> bool {
+        let has_request = self.parameters.iter().any(|it| it.base == "Request");
+        let buffer = if self.name == "MPI_Send_init" { "Choice" } else { "OutChoice" };
+        has_request && parameter.base == buffer
     }
 
     pub fn fortran_parameters(&self) -> impl Iterator<Item = &Parameter> {

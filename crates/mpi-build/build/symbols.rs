@@ -21,13 +21,17 @@ pub fn define(call: &Call) -> String {
             length = format!("{name}_length");
             lengths += &format!("{length}: usize, ");
         }
-        let later = if call.writes_later(parameter) { ".written_later()" } else { "" };
+        let later = if call.uses_later(parameter) { ".used_later()" } else { "" };
         from_fortran.push(format!("<{whole}>::from_fortran({name}, {length}){later}"));
     }
     let Call { name, path, .. } = call;
-    let [run_c, run_fortran] = [from_c, from_fortran]
-        .map(|values| group(&values, &call.widths))
-        .map(|arguments| format!("super::enter({name:?}, |mpi| calls::{path}(mpi, {arguments}))"));
+    // This is the communicator whose handler hears of an error.
+    let comm = call.parameters.iter().position(|it| it.base == "Comm" && it.wrapper.is_none());
+    let [run_c, run_fortran] = [from_c, from_fortran].map(|values| {
+        let (comm, arguments) =
+            (comm.map_or("WORLD", |it| &values[it]), group(&values, &call.widths));
+        format!("super::enter({name:?}, {comm}, |mpi| calls::{path}(mpi, {arguments}))")
+    });
     let (head, lower) = ("#[unsafe(no_mangle)] unsafe extern \"C\" fn", name.to_lowercase());
     if call.is_clock {
         return format!(

@@ -1,4 +1,4 @@
-//! Compiles a program against Stencil's MPI library, for `stencil mpicc` and `stencil mpif90`.
+//! Compiles a program against Stencil's MPI library, for `stencil mpicc`, `stencil mpicxx` and `stencil mpif90`.
 //!
 //! The library and its headers are embedded here, and unpacked into a cache when first needed. The
 //! library is linked statically, so the program needs nothing from that cache when it runs.
@@ -36,6 +36,8 @@ const REFUSED_OPTIONS: &[&str] = &["-fdefault-integer-8", "-finteger-4-integer-8
 pub enum Language {
     /// Compiled by `$STENCIL_CC`, or else `cc`.
     C,
+    /// Compiled by `$STENCIL_CXX`, or else `c++`.
+    Cxx,
     /// Compiled by `$STENCIL_FC`, or else `gfortran`.
     Fortran,
 }
@@ -53,6 +55,7 @@ impl Compiler {
     pub fn prepare(language: Language, cache: &Path) -> io::Result<Self> {
         let (variable, default) = match language {
             Language::C => ("STENCIL_CC", "cc"),
+            Language::Cxx => ("STENCIL_CXX", "c++"),
             Language::Fortran => ("STENCIL_FC", "gfortran"),
         };
         let program = std::env::var_os(variable).unwrap_or_else(|| default.into());

@@ -60,6 +60,7 @@ argument!([] Text, |it: *mut u8| Self(it, None), |at, length| Self(at, Some(leng
 argument!([] OutIndex, |it: *mut i32| Self(Out(it), 0), |at, _| Self(Out(at.cast()), 1));
 argument!([] OldAint, |it: Aint| Self(it), |at, _| Self(Out(at.cast::<i32>()).get() as Aint));
 argument!([] UserFunction, |it: *mut u8| Self(it), |at, _| Self(at));
+argument!([] ErrorFunction, |it: *mut u8| Self(it), |at, _| Self(at));
 argument!([] OnlyInC, |_: *mut u8| Self, |_, _| Self);
 
 /// What C passes by value.
@@ -81,6 +82,10 @@ pub type OutArray<T> = Array<T>;
 pub type OutChoice = Choice;
 /// A [`Text`] that the call writes.
 pub type OutText = Text;
+/// An array of [`OutIndex`].
+pub type OutIndexes = OutIndex;
+/// The first rank, the last rank and the stride of each of several ranges.
+pub type Ranges = Array<[i32; 3]>;
 
 /// A distance in a call of MPI 1, where Fortran passes a plain `integer`.
 pub struct OldAint(pub(crate) Aint);
@@ -171,18 +176,22 @@ impl<T: Copy> Array<T> {
 pub struct OutIndex(Out<i32>, i32);
 
 impl OutIndex {
+    pub(crate) fn at(&self, place: usize) -> Self {
+        Self(Array(self.0.0).at(place), self.1)
+    }
+
     pub(crate) fn set(self, index: Option<usize>) {
         self.0.set(index.map_or(UNDEFINED, |it| it as i32 + self.1));
     }
 }
 
-/// The address of data of any type, and whether that may move before the call has written to it.
+/// The address of data of any type, and whether that may move before the call is done with it.
 #[derive(Clone, Copy)]
 pub struct Choice(*mut u8, bool);
 
 impl Choice {
     /// For a buffer that Fortran gives to a nonblocking call. It may be a section's brief copy.
-    pub fn written_later(self) -> Self {
+    pub fn used_later(self) -> Self {
         Self(self.0, true)
     }
 
@@ -242,6 +251,18 @@ impl UserFunction {
         unsafe {
             std::mem::transmute::<*mut u8, Function>(self.0)(left, right, &mut count, &mut datatype)
         }
+    }
+}
+
+/// `MPI_Comm_errhandler_function`.
+#[derive(Clone, Copy)]
+pub struct ErrorFunction(*mut u8);
+
+impl ErrorFunction {
+    pub(crate) fn call(self, mut comm: i32, mut code: i32) {
+        type Function = unsafe extern "C" fn(*mut i32, *mut i32, ...);
+        // SAFETY: the standard gives the function this signature, and Fortran's takes the same.
+        unsafe { std::mem::transmute::<*mut u8, Function>(self.0)(&mut comm, &mut code) }
     }
 }
 

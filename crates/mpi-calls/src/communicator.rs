@@ -4,7 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use crate::Result;
-use crate::constants::{ANY_SOURCE, ANY_TAG, PROC_NULL};
+use crate::constants::{ANY_SOURCE, ANY_TAG, ERRORS_ARE_FATAL, PROC_NULL};
+use crate::handles::Errhandler;
 use crate::matching::{Envelope, Pattern};
 
 /// The world ranks of a group's members, in the group's order.
@@ -61,6 +62,7 @@ pub(crate) struct Communicator {
     pub members: Members,
     pub rank: usize,
     pub topology: Topology,
+    pub handler: Cell<Errhandler>,
     context: u64,
     collectives_begun: Cell<i32>,
 }
@@ -69,12 +71,14 @@ impl Communicator {
     /// Returns `None` if this process, whose world rank is `own`, is not a member.
     pub fn new(members: Members, own: u32, context: u64, topology: Topology) -> Option<Rc<Self>> {
         let rank = members.iter().position(|&it| it == own)?;
-        Some(Rc::new(Self { members, rank, topology, context, collectives_begun: Cell::new(0) }))
+        let (handler, collectives_begun) = (ERRORS_ARE_FATAL.into(), 0.into());
+        Some(Rc::new(Self { members, rank, topology, handler, context, collectives_begun }))
     }
 
     /// A communicator for one collective of some members, in which the others take no part.
     pub fn subset(&self, members: Members) -> Option<Rc<Self>> {
         Self::new(members, self.members[self.rank], self.context + 1, Topology::None)
+            .inspect(|it| it.handler.set(self.handler.get()))
     }
 
     pub fn size(&self) -> usize {

@@ -6,6 +6,7 @@ use std::mem::ManuallyDrop;
 
 use stencil_mpi_rank as rank;
 
+use crate::handles::Comm;
 use crate::state::Phase;
 use crate::{Mpi, Result, Transport};
 
@@ -38,8 +39,14 @@ thread_local! {
         ManuallyDrop::new(RefCell::new(Mpi::new(rank::rank(), rank::size(), Box::new(Streams))));
 }
 
-/// Runs the call of that name, and ends the job if it fails.
-pub fn enter<T>(name: &str, call: impl FnOnce(&mut Mpi) -> Result<T>) -> T {
+/// Whether the program is linked to a shared library of OpenMP.
+pub(crate) fn has_openmp() -> bool {
+    // SAFETY: it takes a string.
+    unsafe { !libc::dlsym(libc::RTLD_DEFAULT, c"omp_get_thread_limit".as_ptr()).is_null() }
+}
+
+/// Runs the call of that name. If it fails, this calls the error handler of `comm`, and ends the job.
+pub fn enter<T>(name: &str, comm: Comm, call: impl FnOnce(&mut Mpi) -> Result<T>) -> T {
     let result = MPI.with(|mpi| {
         let inner = crate::operator_scope::current();
         let mpi = inner.as_deref().unwrap_or(mpi);
@@ -50,7 +57,15 @@ pub fn enter<T>(name: &str, call: impl FnOnce(&mut Mpi) -> Result<T>) -> T {
         );
         call(&mut mpi)
     });
-    result.unwrap_or_else(|why| rank::refuse(&format!("{name}: {why}")))
+    result.unwrap_or_else(|why| {
+        let why = format!("{name}: {why}");
+        if let Some(handler) = MPI.with(|mpi| mpi.try_borrow_mut().ok()?.take_handler(comm)) {
+            // The handler may end the process, and its error code does not say what is wrong.
+            eprintln!("{why}");
+            handler.call(comm.into(), crate::constants::ERR_OTHER);
+        }
+        rank::refuse(&why)
+    })
 }
 
 /// The C and Fortran symbols. Only the build script of `stencil-mpi-build` compiles them.
@@ -60,7 +75,9 @@ mod symbols {
     use std::ffi::{c_char, c_int, c_void};
     use std::sync::LazyLock;
 
-    use crate::{arguments::*, calls, handles::*};
+    use stencil_mpi_rank::shared::{IMAGE_FD, SEGMENT_FD};
+
+    use crate::{arguments::*, calls, constants::COMM_WORLD as WORLD, handles::*};
 
     #[used]
     #[unsafe(link_section = ".preinit_array")]
@@ -76,6 +93,15 @@ mod symbols {
     #[unsafe(no_mangle)]
     unsafe extern "C" fn secure_getenv(name: *const c_char) -> *mut c_char {
         unsafe { stencil_mpi_rank::read_variable(name) }
+    }
+
+    /// Fortran's `execute_command_line` and `system` call this too. With no command, it says that
+    /// there is a shell.
+    #[cfg(target_arch = "x86_64")]
+    #[unsafe(no_mangle)]
+    unsafe extern "C" fn system(command: *const c_char) -> c_int {
+        let command = (!command.is_null()).then(|| unsafe { std::ffi::CStr::from_ptr(command) });
+        command.map_or(1, |it| stencil_mpi_files::shell::run(it, &[SEGMENT_FD, IMAGE_FD]))
     }
 
     /// Replaces gfortran's own, with which a caller takes back the copy of a section.

@@ -32,6 +32,8 @@ mod pending;
 mod reduction;
 mod section;
 mod state;
+#[cfg(mpi_library)]
+mod system_clocks;
 mod trees;
 mod wide;
 

@@ -1,13 +1,45 @@
-//! A non-blocking call that the program has not waited for yet.
+//! What a request stands for.
 
 use std::rc::Rc;
 
 use crate::Result;
 use crate::arguments::Status;
-use crate::matching::{Matcher, Receive};
+use crate::constants::{ANY_TAG, PROC_NULL};
+use crate::layout::Buffer;
+use crate::matching::{Envelope, Matcher, Pattern, Receive};
 use crate::trees::Exchange;
 
-/// What a request stands for.
+pub(crate) const FROM_NOBODY: Status = Status::new(PROC_NULL, ANY_TAG, 0);
+
+/// A send or a receive whose arguments have been checked. `MPI_PROC_NULL` has no other end.
+#[derive(Clone)]
+pub(crate) enum Transfer {
+    Send(Buffer, Option<(u32, Envelope)>),
+    Receive(Buffer, Option<Pattern>),
+}
+
+impl Transfer {
+    pub fn start(self, matcher: &mut Matcher) -> Result<Pending> {
+        Ok(match self {
+            Self::Send(buffer, route) => {
+                route.inspect(|&(to, envelope)| matcher.send(to, envelope, &buffer.pack()));
+                Pending::Done(Status::EMPTY)
+            }
+            Self::Receive(buffer, Some(it)) => Pending::Receive(matcher.post(it, Some(buffer))?),
+            Self::Receive(_, None) => Pending::Done(FROM_NOBODY),
+        })
+    }
+}
+
+/// The object behind an `MPI_Request`.
+pub(crate) struct Operation {
+    /// Only a persistent request can be inactive.
+    pub active: Option<Pending>,
+    /// What each `MPI_Start` begins, if the request is persistent.
+    pub persistent: Option<Transfer>,
+}
+
+/// A non-blocking call that the program has not waited for yet.
 pub(crate) enum Pending {
     Done(Status),
     Receive(Rc<Receive>),

@@ -2,14 +2,14 @@
 
 use std::rc::Rc;
 
-use crate::arguments::{Choice, natural};
+use crate::arguments::{Choice, ErrorFunction, natural};
 use crate::communicator::{CONTEXTS, Communicator, Members, Topology};
 use crate::elements::{ELEMENTS, OPERATORS};
-use crate::handles::{Comm, Datatype, File, Group, Op, Request, Table};
+use crate::handles::{Comm, Datatype, Errhandler, File, Group, Op, Request, Table};
 use crate::layout::{Buffer, Layout};
 use crate::matching::Matcher;
 use crate::open_file::OpenFile;
-use crate::pending::Pending;
+use crate::pending::Operation;
 use crate::reduction::Combiner;
 use crate::trees::Collective;
 use crate::{Result, Transport};
@@ -25,7 +25,8 @@ pub(crate) enum Phase {
 pub struct Mpi {
     pub(crate) phase: Phase,
     pub(crate) world_rank: u32,
-    pub(crate) clock_readings: u64,
+    /// The first and the latest reading of `MPI_Wtime`, in microseconds since 1970.
+    pub(crate) times: Option<(i64, i64)>,
     pub(crate) thread_level: i32,
     /// Greater than every context that this rank has used.
     pub(crate) next_context: u64,
@@ -34,7 +35,8 @@ pub struct Mpi {
     pub(crate) groups: Table<Group, Members>,
     pub(crate) datatypes: Table<Datatype, Rc<Layout>>,
     pub(crate) operators: Table<Op, Combiner>,
-    pub(crate) requests: Table<Request, Pending>,
+    pub(crate) requests: Table<Request, Operation>,
+    pub(crate) handlers: Table<Errhandler, Option<ErrorFunction>>,
     pub(crate) files: Table<File, (Rc<Communicator>, OpenFile)>,
 }
 
@@ -49,7 +51,7 @@ impl Mpi {
         Self {
             phase: Phase::New,
             world_rank: rank,
-            clock_readings: 0,
+            times: None,
             thread_level: crate::constants::THREAD_SINGLE,
             next_context: 2 * CONTEXTS,
             matcher: Matcher::new(transport),
@@ -58,6 +60,7 @@ impl Mpi {
             datatypes: Table::new(ELEMENTS.iter().map(|it| Rc::new(Layout::of_element(it.1)))),
             operators: Table::new(OPERATORS.iter().map(|it| Combiner::Predefined(it.1))),
             requests: Table::new([]),
+            handlers: Table::new([None; 2]),
             files: Table::new([]),
         }
     }
@@ -70,6 +73,7 @@ impl Mpi {
             groups: self.groups.clone(),
             datatypes: self.datatypes.clone(),
             operators: self.operators.clone(),
+            handlers: self.handlers.clone(),
             requests: Table::new([]),
             files: Table::new([]),
             ..*self
@@ -81,6 +85,12 @@ impl Mpi {
         (data, count, datatype): (Choice, i32, Datatype),
     ) -> Result<Buffer> {
         Buffer::new(data, natural(count)?, self.datatypes.get(datatype)?.clone())
+    }
+
+    /// The program's own error handler for a communicator. It is given only once, since it may make
+    /// a bad call itself.
+    pub(crate) fn take_handler(&mut self, comm: Comm) -> Option<ErrorFunction> {
+        self.handlers.get_mut(self.comms.get(comm).ok()?.handler.get()).ok()?.take()
     }
 
     pub(crate) fn collective(&mut self, comm: Comm) -> Result<Collective<'_>> {

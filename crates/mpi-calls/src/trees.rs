@@ -75,6 +75,22 @@ impl<'a> Collective<'a> {
         Ok(value)
     }
 
+    /// Gives each rank the combination of the values up to its own. Each step doubles the stretch
+    /// of ranks that a value covers.
+    pub fn scan(mut self, reduction: &Reduction) -> Result<Vec<u8>> {
+        let (rank, size, mut value) =
+            (self.comm.rank, self.comm.size(), reduction.input.pack().into_owned());
+        for distance in (0..size.next_power_of_two().ilog2()).map(|level| 1 << level) {
+            if rank + distance < size {
+                self.send(rank + distance, &value);
+            }
+            if rank >= distance {
+                value = reduction.combine(self.receive(rank - distance)?, value)?;
+            }
+        }
+        Ok(value)
+    }
+
     /// Gives every rank all values, joined in the order of ranks.
     pub fn concatenate(self, value: Vec<u8>) -> Result<Vec<u8>> {
         self.combine(value, |left, right| Ok([left, right].concat()))

@@ -27,6 +27,13 @@ pub enum PathAt {
     Relative(usize),
 }
 
+impl PathAt {
+    pub fn index(self) -> usize {
+        let (Plain(index) | Relative(index)) = self;
+        index
+    }
+}
+
 /// Which bytes of a file a call may change.
 #[derive(Clone, Copy)]
 pub enum Bytes {
@@ -44,6 +51,12 @@ pub enum Bytes {
     Cloned,
     Any,
     Nothing,
+}
+
+impl Bytes {
+    pub fn is_clone(request: usize) -> bool {
+        [libc::FICLONE, libc::FICLONERANGE].contains(&(request as u32).into())
+    }
 }
 
 /// Numbers are places among the call's arguments.
@@ -68,12 +81,14 @@ pub enum Effect {
     Map,
     Exit,
     Signals,
+    /// It starts a thread or a program, which only a [shell command](crate::shell) may.
+    Start(&'static str),
     /// It cannot be undone. This says what it does.
     Refused(&'static str),
 }
 
 impl Effect {
-    fn paths(self) -> [Option<PathAt>; 2] {
+    pub fn paths(self) -> [Option<PathAt>; 2] {
         match self {
             Open(at, _) | MakeFolder(at) | MakeLink(at) | Remove(at, _) => [Some(at), None],
             SetMode(at) | Look(at) | Status(Some(at), _) => [Some(at), None],
@@ -126,7 +141,7 @@ pub const WATCHED: &[(c_long, &str, Effect)] = table! {
     SYS_exit SYS_exit_group => Exit,
     SYS_rt_sigaction SYS_rt_sigprocmask SYS_kill SYS_tkill SYS_tgkill => Signals,
     SYS_clone SYS_clone3 SYS_fork SYS_vfork SYS_execve SYS_execveat
-        => Refused("start a thread or another program"),
+        => Start("start a thread, or another program except by `system`"),
     SYS_link SYS_linkat => Refused("make a hard link"),
     SYS_mknod SYS_mknodat => Refused("make a special file"),
     SYS_chown SYS_lchown SYS_fchown SYS_fchownat => Refused("change a file's owner"),
@@ -159,7 +174,9 @@ pub unsafe fn make(call: Call, recorder: Option<&mut Recorder>) -> Result<isize>
         }
     }
     match (effect, recorder) {
-        (Refused(what), _) => bail!("an MPI rank cannot {what} (it called `{}`)", &name[4..]),
+        (Refused(what) | Start(what), _) => {
+            bail!("an MPI rank cannot {what} (it called `{}`)", &name[4..])
+        }
         (Close(0), _) => return Ok(-libc::EBADF as isize),
         (Close(fd), _) => bail!("an MPI rank cannot use the descriptor {}", arguments[fd] as RawFd),
         (Status(_, index), _) => {
@@ -176,23 +193,20 @@ pub unsafe fn make(call: Call, recorder: Option<&mut Recorder>) -> Result<isize>
                 && is_lasting(&status)
                 && fcntl_getfl(fd)?.contains(OFlags::RDWR)
             {
-                let path = link_to(arguments[4]).read_link()?;
+                let path = link_to(arguments[4] as RawFd).read_link()?;
                 bail!("an MPI rank cannot make a shared, writable mapping of `{}`", path.display());
             }
         }
         (Exit, Some(recorder)) if arguments[0] as u8 == 0 => recorder.end_period(None)?,
         (Write(index, bytes), Some(recorder)) => {
-            let handle = || link_to(arguments[index]);
+            let handle = || link_to(arguments[index] as RawFd);
             if let Some((fd, status)) = status_of(arguments[index]).filter(|it| is_lasting(&it.1))
                 && let Some(range) = pending.range(bytes, fd)?
             {
                 let kept = recorder.keep_bytes(handle, identity(&status), range);
                 kept.with_context(|| cannot_undo(&handle()))?;
             } else if matches!(bytes, Bytes::Nothing) && handle().is_dir() {
-                recorder
-                    .keep_name(&handle().read_link()?)
-                    .with_context(|| cannot_undo(&handle()))?;
-                recorder.store().check_gate()?;
+                recorder.keep_folder(&handle()).with_context(|| cannot_undo(&handle()))?;
             }
         }
         (Look(_), _) => {}
@@ -244,11 +258,11 @@ impl Pending {
     /// The bytes that it may overwrite or cut off, or nothing if it cannot change the file.
     fn range(&self, bytes: Bytes, fd: BorrowedFd) -> Result<Option<Range<u64>>> {
         let [_, second, count, offset, ..] = self.call.arguments;
-        let (flags, clones) = (fcntl_getfl(fd)?, [libc::FICLONE, libc::FICLONERANGE]);
+        let flags = fcntl_getfl(fd)?;
         let (len, has_offset) = match bytes {
             Bytes::Nothing => return Ok(Some(0..0)),
             _ if !flags.intersects(OFlags::WRONLY | OFlags::RDWR) => return Ok(None),
-            Bytes::Cloned if !clones.contains(&(second as u32).into()) => return Ok(None),
+            Bytes::Cloned if !Bytes::is_clone(second) => return Ok(None),
             Bytes::Allocated if second as c_int == 0 => return Ok(Some(0..0)),
             Bytes::Any | Bytes::Allocated | Bytes::Cloned => return Ok(Some(0..u64::MAX)),
             Bytes::Tail => return Ok(Some(second as u64..u64::MAX)),
@@ -281,7 +295,7 @@ impl Pending {
         let start = match at {
             _ if path.is_absolute() => return Ok(Some(path.into())),
             Relative(_) if arguments[index - 1] as RawFd != libc::AT_FDCWD => {
-                link_to(arguments[index - 1])
+                link_to(arguments[index - 1] as RawFd)
             }
             _ => "/proc/self/cwd".into(),
         };

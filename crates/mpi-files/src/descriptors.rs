@@ -3,17 +3,22 @@
 
 use std::os::fd::{BorrowedFd, RawFd};
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 
-use rustix::fs::{FileType, Stat, fstat};
+use rustix::fs::{FileType, Stat, fcntl_getfl, fstat};
 
-/// The device and inode of each standard stream that the process was given.
-static STREAMS: Mutex<[Option<(u64, u64)>; 3]> = Mutex::new([None; 3]);
+use crate::identities::Identity;
 
-/// Notes the streams that the process was given, before the rank can have redirected them.
+/// The identity and the access mode of each standard stream that the process was given.
+pub fn standard_streams() -> MutexGuard<'static, [Option<(Identity, i32)>; 3]> {
+    static STREAMS: Mutex<[Option<(Identity, i32)>; 3]> = Mutex::new([None; 3]);
+    STREAMS.lock().expect("a panic ends a rank")
+}
+
+/// Notes those streams, before the rank can have redirected them.
 pub fn note_standard_streams() {
-    let streams = [0, 1, 2].map(|fd| status_of(fd).map(|it| identity(&it.1)));
-    *STREAMS.lock().expect("a panic ends a rank") = streams;
+    let mode = |fd| fcntl_getfl(fd).map_or(0, |it| it.bits() as i32 & libc::O_ACCMODE);
+    *standard_streams() = [0, 1, 2].map(|fd| status_of(fd).map(|it| (identity(&it.1), mode(it.0))));
 }
 
 pub fn status_of(fd: usize) -> Option<(BorrowedFd<'static>, Stat)> {
@@ -27,7 +32,7 @@ pub fn identity(status: &Stat) -> (u64, u64) {
 }
 
 pub fn is_stream(status: &Stat) -> bool {
-    STREAMS.lock().is_ok_and(|it| it.contains(&Some(identity(status))))
+    standard_streams().iter().flatten().any(|it| it.0 == identity(status))
 }
 
 /// Whether it is a plain file that outlives the process, and no standard stream.
@@ -35,6 +40,7 @@ pub fn is_lasting(status: &Stat) -> bool {
     FileType::from_raw_mode(status.st_mode).is_file() && status.st_nlink > 0 && !is_stream(status)
 }
 
-pub fn link_to(fd: usize) -> PathBuf {
-    format!("/proc/self/fd/{}", fd as RawFd).into()
+/// The path by which this process reaches one of its descriptors.
+pub fn link_to(fd: RawFd) -> PathBuf {
+    format!("/proc/self/fd/{fd}").into()
 }

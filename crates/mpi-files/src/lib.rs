@@ -20,6 +20,8 @@ mod exports;
 #[cfg(any(test, fuzzing))]
 #[path = "tests/fuzzing.rs"]
 pub mod fuzzing;
+#[cfg(target_arch = "x86_64")]
+mod guest;
 pub mod identities;
 mod inputs;
 mod mailbox;
@@ -32,8 +34,12 @@ mod neighbours;
 mod notes;
 mod outputs;
 mod plan;
+mod readings;
 mod recorder;
 mod renumbering;
+#[cfg(target_arch = "x86_64")]
+pub mod shell;
+mod signals;
 mod stage;
 mod store;
 mod sums;
@@ -48,14 +54,16 @@ use std::os::fd::RawFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
-pub use descriptors::note_standard_streams;
+pub use descriptors::{link_to, note_standard_streams, standard_streams};
 pub use exports::{check_descent, forget, generation_of, number_attempt, number_rollback, prepare};
 pub use mailbox::{Mailbox, Variables};
 pub use merging::prune;
 pub use needs::note_needs;
 pub use neighbours::fence_neighbours;
 pub use plan::would_put_back;
+pub use readings::{Readings, Records};
 pub use recorder::Recorder;
+pub use signals::BlockedSignals;
 pub use undo::roll_back;
 
 static RECORDER: Mutex<Option<Recorder>> = Mutex::new(None);

@@ -23,6 +23,7 @@ use crate::store::{
 pub fn prune(working_directory: &Path, job: u64, attempt: u64) -> Result<()> {
     let store = Store::find(working_directory, job, attempt)?;
     let Some(saved) = exports::saved_epoch(&store)? else { return Ok(()) };
+    crate::readings::prune(&store, saved)?;
     let (exported, mut kept) = (exports::exported_epochs(&store)?, Vec::new());
     for period in store.periods(saved)?.earlier {
         if exported.contains(&period.epoch) || exports::may_be_exported(&store, period)? {

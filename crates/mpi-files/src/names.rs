@@ -80,8 +80,12 @@ pub fn rename(old: &Path, new: &Path, flags: RenameFlags, recorder: &mut Recorde
         return refuse(error);
     }
     let is_folder = |it: &Path| resolve(it).symlink_metadata().is_ok_and(|it| it.is_dir());
-    ensure!(!is_folder(old) && !is_folder(new), "an MPI rank cannot rename a folder");
     ensure!(RenameFlags::NOREPLACE.contains(flags), "an MPI rank cannot exchange two names");
+    if is_folder(new) && flags.contains(RenameFlags::NOREPLACE) {
+        // This is how `mv` learns that it is to move the file into that folder.
+        return refuse(Errno::EXIST);
+    }
+    ensure!(!is_folder(old) && !is_folder(new), "an MPI rank cannot rename a folder");
     if ends_with(old, "/") || ends_with(new, "/") {
         return refuse(Errno::NOTDIR);
     }
@@ -175,7 +179,7 @@ fn open_existing(
     };
     // If the gate is still open, then this is no later attempt's file.
     recorder.store().check_gate()?;
-    let (status, handle) = (fstat(&fd)?, link_to(fd.as_raw_fd() as usize));
+    let (status, handle) = (fstat(&fd)?, link_to(fd.as_raw_fd()));
     if !flags.contains(OFlags::TRUNC) || !FileType::from_raw_mode(status.st_mode).is_file() {
         return Ok(Ok(fd));
     }
@@ -199,7 +203,7 @@ pub fn set_mode(path: &Path, mode: Mode, recorder: &mut Recorder) -> CallResult 
         Ok(fd) => fd,
         Err(error) => return refuse(error),
     };
-    let (status, handle) = (fstat(&fd)?, link_to(fd.as_raw_fd() as usize));
+    let (status, handle) = (fstat(&fd)?, link_to(fd.as_raw_fd()));
     if recorder.keep_name(&follow_links(path))?.is_some() && is_lasting(&status) {
         recorder.keep_bytes(|| handle.clone(), identity(&status), 0..0)?;
     }

@@ -303,7 +303,7 @@ impl Recorder {
                 opened => return Ok(opened?),
             };
             let file = File::options().read(true).custom_flags(libc::O_PATH).open(path)?;
-            let (status, handle) = (file.metadata()?, link_to(file.as_raw_fd() as usize));
+            let (status, handle) = (file.metadata()?, link_to(file.as_raw_fd()));
             ensure!(is_own(&status) && status.is_file(), error);
             if status.mode() & OWNERS != OWNERS {
                 self.keep_bytes(|| handle.clone(), (status.dev(), status.ino()), 0..0)?;
@@ -352,6 +352,21 @@ impl Recorder {
         Ok(if kept_blocks.len() > known { sync(folder) } else { Ok(()) }?)
     }
 
+    /// Notes that another process will write to a file whose bytes have just been kept. That may
+    /// outlive the rank for a moment.
+    pub(crate) fn note_other_writer(&mut self, identity: (u64, u64), pid: u32) -> Result<()> {
+        let folder = self.progress()?.written[&identity].folder.clone();
+        if is_there(&store::place_of_file(&folder, identity.1)) {
+            self.store.note_writer(&folder, identity.1, pid)?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the mode of the folder to which a descriptor's `handle` leads.
+    pub(crate) fn keep_folder(&mut self, handle: &Path) -> Result<()> {
+        self.keep_name(&handle.read_link()?).and_then(|_| self.store.check_gate())
+    }
+
     /// Returns nothing if it must be called again.
     fn begin_writing(&mut self, handle: &Path, identity: (u64, u64)) -> Result<Option<Written>> {
         let (path, inode) = (handle.read_link().unwrap_or_else(|_| handle.into()), identity.1);
@@ -380,7 +395,7 @@ impl Recorder {
         if let Some(kept) = kept {
             let blocks = self.note_sum(&written.folder, &path, handle, kept)?;
             (written.kept_len, written.hashed) = (kept.len, blocks.map(|it| (path, it)));
-            self.store.note_writer(&written.folder, inode)?;
+            self.store.note_writer(&written.folder, inode, std::process::id())?;
         }
         // What it has found holds only if no rollback had begun.
         self.store.check_gate()?;

@@ -16,6 +16,7 @@
 //!     gate-ATTEMPT                   a link to `/`, for as long as the attempt may change files
 //!     stage-ATTEMPT/                 a folder through which it changes names, for as long
 //!     store-HASH                     a link to the job's store on another file system
+//!     clocks-GENERATION-PART/        see `readings.rs`
 //!     period-ATTEMPT-EPOCH/          attempts count from 1 here
 //!         name-HASH                  a note of what a path led to when the period began
 //!         input-HASH                 a note of the version of a file that was read
@@ -242,9 +243,9 @@ impl Store {
         Ok(self.link(text.as_ref(), place)?)
     }
 
-    /// Notes that this process is about to write to a kept file.
-    pub fn note_writer(&self, folder: &Path, inode: u64) -> io::Result<()> {
-        let name = format!("writer-{inode}-{}-{}", this_machine()?, std::process::id());
+    /// Notes that a process of this machine is about to write to a kept file.
+    pub fn note_writer(&self, folder: &Path, inode: u64, pid: u32) -> io::Result<()> {
+        let name = format!("writer-{inode}-{}-{pid}", this_machine()?);
         self.link("-".as_ref(), &folder.join(name))
     }
 }

@@ -13,7 +13,26 @@ pub struct Call {
     pub arguments: [usize; 6],
 }
 
+/// Makes a call whose other arguments are zero.
+///
+/// # Safety
+/// As for [`Call::make`].
+pub unsafe fn raw<const N: usize>(number: c_long, given: [usize; N]) -> isize {
+    // SAFETY: the caller's promise.
+    unsafe { Call::new(number, given).make() }
+}
+
 impl Call {
+    pub fn new<const N: usize>(number: c_long, given: [usize; N]) -> Self {
+        Self { number, arguments: std::array::from_fn(|it| given.get(it).copied().unwrap_or(0)) }
+    }
+
+    /// The signal that it sends, if it sends one.
+    pub fn signal(&self) -> Option<libc::c_int> {
+        let kills = [libc::SYS_kill, libc::SYS_tkill, libc::SYS_tgkill];
+        kills.iter().position(|&it| it == self.number).map(|it| self.arguments[it.max(1)] as _)
+    }
+
     /// Returns its result, or its error number negated.
     ///
     /// # Safety

@@ -13,9 +13,12 @@ use anyhow::{Context, Result};
 use libc::{BPF_ABS, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, c_int, c_void};
 
 use crate::calls::{self, Effect};
+use crate::signals::SIGSYS_BIT;
 use crate::system_call::{Call, unwatched};
 
-const SIGSYS_BIT: u64 = 1 << (libc::SIGSYS - 1);
+/// The filter allows a call with this as its last argument. It is a random number, which only the
+/// tracer of a [shell command](crate::shell) puts there.
+pub const PASS: u64 = 0xd1c6_4e0b_97a3_5f28;
 
 /// The signals that the last change of the mask blocked. Older versions of `raise` block all.
 static JUST_BLOCKED: AtomicU64 = AtomicU64::new(0);
@@ -74,9 +77,11 @@ fn filter(own_fds: Range<RawFd>, sees_status_calls: bool) -> Vec<libc::sock_filt
             }
             _ => {}
         }
-        tests.extend([load(address), skip(BPF_JEQ, after_syscall as u32, 0, 3)]);
-        tests.extend([load(address + 4), skip(BPF_JEQ, (after_syscall >> 32) as u32, 0, 1)]);
-        tests.extend([allow, trap]);
+        for (place, value) in [(address, after_syscall as u64), (argument(5), PASS)] {
+            tests.extend([load(place), skip(BPF_JEQ, value as u32, 0, 3)]);
+            tests.extend([load(place + 4), skip(BPF_JEQ, (value >> 32) as u32, 0, 1), allow]);
+        }
+        tests.push(trap);
         code.push(skip(BPF_JEQ, *number as u32, 0, tests.len() as u8));
         code.extend(tests);
     }
@@ -104,21 +109,26 @@ extern "C" fn on_signal(_: c_int, details: &libc::siginfo_t, context: *mut c_voi
             (libc::SYS_rt_sigprocmask, _) => {
                 set_mask(call, &mut *(&raw mut context.uc_sigmask).cast())
             }
-            (libc::SYS_kill | libc::SYS_tkill | libc::SYS_tgkill, _) => {
-                send_signal(call, *(&raw const context.uc_sigmask).cast())
+            _ if let Some(signal) = call.signal() => {
+                send_signal(call, signal, *(&raw const context.uc_sigmask).cast())
             }
             (libc::SYS_rt_sigaction, _) => set_action(call),
-            (_, Ok(mut recorder)) => calls::make(call, recorder.as_mut()).unwrap_or_else(|error| {
-                // A closed gate makes any step fail, and is the better explanation.
-                let closed = recorder.as_ref().and_then(|it| it.store().check_gate().err());
-                let error = closed.unwrap_or(error);
-                _ = io::stderr().write_all(format!("stencil: {error:#}\n").as_bytes());
-                libc::_exit(1)
-            }),
+            (_, Ok(mut recorder)) => {
+                calls::make(call, recorder.as_mut()).unwrap_or_else(|error| fail(error, &recorder))
+            }
             (_, Err(_)) => call.make(),
         };
         (registers[REG_RAX as usize], *libc::__errno_location()) = (result as i64, errno);
     }
+}
+
+/// Ends the rank, whose locked `recorder` has met this error.
+pub fn fail(error: anyhow::Error, recorder: &Option<crate::Recorder>) -> ! {
+    // A closed gate makes any step fail, and is the better explanation.
+    let error = recorder.as_ref().and_then(|it| it.store().check_gate().err()).unwrap_or(error);
+    _ = io::stderr().write_all(format!("stencil: {error:#}\n").as_bytes());
+    // SAFETY: it takes no pointer.
+    unsafe { libc::_exit(1) }
 }
 
 /// Changes the mask that holds once the handler returns. Blocking `SIGSYS` would kill the process.
@@ -143,8 +153,7 @@ unsafe fn set_mask(call: Call, mask: &mut u64) -> isize {
 }
 
 /// A handler may raise its signal again, which then came from outside, and is blocked meanwhile.
-unsafe fn send_signal(mut call: Call, mask: u64) -> isize {
-    let signal = call.arguments[if call.number == libc::SYS_tgkill { 2 } else { 1 }] as c_int;
+unsafe fn send_signal(mut call: Call, signal: c_int, mask: u64) -> isize {
     // Under other libraries a rank has a process group of its own. Here that holds its worker.
     if call.number == libc::SYS_kill && call.arguments[0] as c_int == 0 {
         call.arguments[0] = std::process::id() as usize;

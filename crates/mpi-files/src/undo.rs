@@ -139,7 +139,7 @@ impl Undo<'_> {
         }
         let old = self.store.gated(&source);
         let folder = history.place.parent().unwrap_or(&history.last_written).to_owned();
-        self.store.note_writer(&folder, kept.inode)?;
+        self.store.note_writer(&folder, kept.inode, std::process::id())?;
         let mode = Permissions::from_mode(kept.mode);
         if old.metadata()?.permissions() != mode {
             fs::set_permissions(&old, mode.clone())?;

@@ -45,28 +45,6 @@ pub fn check_is_alone() -> Result<()> {
     Ok(())
 }
 
-/// Holds back signals until it is dropped, but for the one that reports the process's own calls.
-pub struct BlockedSignals(u64);
-
-impl BlockedSignals {
-    pub fn new() -> Self {
-        Self(set_mask(!(1 << (libc::SIGSYS - 1))))
-    }
-}
-
-impl Drop for BlockedSignals {
-    fn drop(&mut self) {
-        set_mask(self.0);
-    }
-}
-
-fn set_mask(new: u64) -> u64 {
-    let mut old = 0_u64;
-    // SAFETY: both sets have the kernel's size.
-    unsafe { syscall(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, &new, &mut old, SET_BYTES) };
-    old
-}
-
 /// Tells the kernel to begin or cease writing to the C library's area for restartable sequences.
 pub fn register_rseq(is_wanted: bool) -> io::Result<()> {
     const SIGNATURE: u32 = 0x5305_3053;

@@ -11,36 +11,22 @@ use std::sync::{Mutex, MutexGuard};
 use anyhow::{Context, Result, bail, ensure};
 use libc::c_int;
 use stencil_mpi_files::identities::{self, Identity};
-use stencil_mpi_files::{Recorder, nameless};
+use stencil_mpi_files::{Recorder, link_to, nameless, note_standard_streams, standard_streams};
 
 use crate::{RESERVED_FDS, checked};
 
 /// Devices that keep nothing for whoever has them open.
 const DEVICES: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
 
-struct Process {
-    /// The device, inode and access mode of the standard streams that the process was given.
-    streams: [Option<(u64, u64, c_int)>; 3],
-    /// What a restored rank has yet to open.
-    closed: Option<Table>,
-}
-
-fn process() -> MutexGuard<'static, Process> {
-    static PROCESS: Mutex<Process> = Mutex::new(Process { streams: [None; 3], closed: None });
-    PROCESS.lock().expect("nothing panics while it holds the lock")
-}
-
-pub fn note_standard_streams() {
-    stencil_mpi_files::note_standard_streams();
-    process().streams = [0, 1, 2].map(|fd| {
-        let (status, flags) = (borrow(fd).metadata().ok()?, control(fd, libc::F_GETFL, 0).ok()?);
-        Some((status.dev(), status.ino(), flags & libc::O_ACCMODE))
-    });
+/// What a restored rank has yet to open.
+fn closed() -> MutexGuard<'static, Option<Table>> {
+    static CLOSED: Mutex<Option<Table>> = Mutex::new(None);
+    CLOSED.lock().expect("nothing panics while it holds the lock")
 }
 
 /// Opens the files of a rank that has just been restored.
 pub fn reopen(recorder: Option<&mut Recorder>) -> Result<()> {
-    let table = process().closed.take();
+    let table = closed().take();
     table.map_or(Ok(()), |it| it.open(recorder))
 }
 
@@ -88,10 +74,6 @@ fn duplicate(fd: RawFd, lowest: RawFd) -> io::Result<OwnedFd> {
     control(fd, libc::F_DUPFD, lowest).map(|new| unsafe { OwnedFd::from_raw_fd(new) })
 }
 
-fn link_to(fd: RawFd) -> PathBuf {
-    format!("/proc/self/fd/{fd}").into()
-}
-
 #[derive(Clone)]
 enum Target {
     /// One of the standard streams of whichever process runs the rank.
@@ -128,7 +110,7 @@ pub struct Table {
 impl Table {
     /// Describes every descriptor but `image`.
     pub fn note(image: RawFd) -> Result<Self> {
-        if let Some(closed) = &process().closed {
+        if let Some(closed) = &*closed() {
             return Ok(closed.clone());
         }
         let working_directory = std::env::current_dir().context("its working directory is gone")?;
@@ -143,13 +125,13 @@ impl Table {
         let status = &borrow(fd).metadata()?;
         let mode = control(fd, libc::F_GETFL, 0)? & libc::O_ACCMODE;
         let (kind, path, streams) =
-            (status.file_type(), link_to(fd).read_link()?, process().streams);
+            (status.file_type(), link_to(fd).read_link()?, *standard_streams());
         let is_device = kind.is_char_device() && DEVICES.iter().any(|it| path == Path::new(it));
         let inode = identity(status);
         // The model may open `/dev/null` for itself, although that is its standard input too.
         let is_stream = |&index: &usize| {
             let stream = streams.get(index).copied().flatten();
-            stream.is_some_and(|it| (it.0, it.1) == inode && (!is_device || it.2 == mode))
+            stream.is_some_and(|it| it.0 == inode && (!is_device || it.1 == mode))
         };
         if let Some(index) = [fd as usize, 0, 1, 2].into_iter().find(is_stream) {
             return Ok(Target::Stream(index));
@@ -189,7 +171,7 @@ impl Table {
 
     pub fn keep_until_reopened(self) {
         note_standard_streams();
-        process().closed = Some(self);
+        *closed() = Some(self);
     }
 
     fn open(&self, mut recorder: Option<&mut Recorder>) -> Result<()> {

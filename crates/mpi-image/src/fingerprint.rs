@@ -24,13 +24,8 @@ pub struct Processor {
 }
 
 impl Processor {
-    /// The kind that runs this process.
-    pub fn of_this_machine() -> Self {
-        machine::processor()
-    }
-
     pub(crate) fn check(&self) -> Result<()> {
-        let Self { maker, instructions } = Self::of_this_machine();
+        let Self { maker, instructions } = machine::processor();
         ensure!(
             self.maker == maker,
             "it began on a {} processor, and this is a {maker}",
@@ -132,7 +127,7 @@ mod tests {
         let library = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&library, "one").unwrap();
         let files = vec![MappedFile::new(library.path()).unwrap()];
-        let same = Fingerprint { processor: Processor::of_this_machine(), files };
+        let same = Fingerprint { processor: machine::processor(), files };
         assert_eq!(same.check_machine(), Ok(()));
 
         let mut other = same.clone();

@@ -29,6 +29,7 @@ use std::os::fd::RawFd;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
+pub use descriptors::borrow as borrow_descriptor;
 pub use fingerprint::{Fingerprint, Processor};
 use stencil_mpi_files as files;
 pub use stencil_mpi_files::ON_OWN_KILL;
@@ -38,9 +39,15 @@ pub const RESERVED: Range<usize> = 0x2000_0000_0000..0x2100_0000_0000;
 /// The same for descriptors. The standard streams are also the process's, until the rank redirects them.
 pub const RESERVED_FDS: Range<RawFd> = 900..902;
 
-/// Numerical libraries start a thread for each core unless these are 1.
-const THREAD_COUNTS: [&str; 4] =
-    ["OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "BLIS_NUM_THREADS"];
+/// Numerical libraries start a thread for each core unless these are 1. The limit also holds for a
+/// program that asks OpenMP for a number of its own.
+pub const THREAD_COUNTS: [&str; 5] = [
+    "OMP_NUM_THREADS",
+    "OMP_THREAD_LIMIT",
+    "OPENBLAS_NUM_THREADS",
+    "MKL_NUM_THREADS",
+    "BLIS_NUM_THREADS",
+];
 
 /// Which rank a process runs, and for which attempt of which job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,7 +94,7 @@ pub fn configure(command: &mut Command) -> io::Result<()> {
 /// Starts a fresh rank, before any of the model's code. From now on, a call that could not be undone
 /// ends the process. With no `run`, nothing is kept for a rollback.
 pub fn begin(run: Option<Run>) -> Result<(), String> {
-    descriptors::note_standard_streams();
+    files::note_standard_streams();
     if let Some(Run { job, attempt, rank }) = run {
         attributes::check_support().map_err(sentence)?;
         *files::recorder() = Some(files::Recorder::new(job, attempt, rank).map_err(sentence)?);

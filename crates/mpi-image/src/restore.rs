@@ -12,10 +12,9 @@ use anyhow::{Context, Result, ensure};
 use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_NORESERVE, MAP_PRIVATE, PROT_READ, PROT_WRITE, c_long};
 use memmap2::Mmap;
 
-use crate::attributes::{self, BlockedSignals};
 use crate::format::{Image, Source};
 use crate::maps::{self, ADDRESS_END, PAGE};
-use crate::{RESERVED, checked, descriptors, machine, vdso};
+use crate::{RESERVED, attributes, checked, descriptors, machine, vdso};
 
 /// Linux maps nothing near here unasked.
 const SCRATCH_START: usize = 0x1000_0000_0000;
@@ -65,7 +64,7 @@ impl Handover {
 
 pub fn restore(fd: RawFd) -> Result<Infallible> {
     attributes::check_support()?;
-    let _blocked = BlockedSignals::new();
+    let _blocked = stencil_mpi_files::BlockedSignals::default();
     attributes::check_is_alone()?;
     // SAFETY: nothing changes an image once it has been written.
     let image = Image::decode(&unsafe { Mmap::map(fd) }.context("reading its image")?)?;

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use memmap2::MmapMut;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::attributes::{self, Attributes, BlockedSignals};
+use crate::attributes::{self, Attributes};
 use crate::fingerprint::{Fingerprint, MappedFile};
 use crate::format::{self, Layout, RUN_HEADER_BYTES, Region, Source};
 use crate::maps::{self, Mapping, PAGE};
@@ -29,7 +29,7 @@ const FILES_OWN: u64 = 1 << 61;
 
 pub fn save(fd: RawFd) -> Result<Saved> {
     attributes::check_support()?;
-    let _blocked = BlockedSignals::new();
+    let _blocked = stencil_mpi_files::BlockedSignals::default();
     // While this is locked, the calls that write the image are not taken for the model's.
     let mut recorder = stencil_mpi_files::recorder();
     attributes::check_is_alone()?;

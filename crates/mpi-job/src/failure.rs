@@ -10,7 +10,7 @@ use stencil_model::KernelError;
 const CODE_MARK: &str = " failed with exit code ";
 
 /// What has stopped a rank.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Failure {
     pub message: String,
     pub cause: Cause,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
@@ -48,6 +49,7 @@ pub fn register(registry: &mut Registry) {
             mailbox: files::Mailbox(mailbox.into()),
             ids: OnceLock::new(),
             attempt: OnceLock::new(),
+            may_replay: true.into(),
             here: Mutex::default(),
             latest: Mutex::default(),
         })
@@ -64,13 +66,15 @@ struct Ranks {
     ids: OnceLock<(u64, u64)>,
     /// That store's number for this attempt, once [`UNDO`] has settled it.
     attempt: OnceLock<u64>,
+    /// Whether earlier attempts may have records of clocks for the coming iterations.
+    may_replay: AtomicBool,
     here: Mutex<BTreeMap<u32, Weak<SharedProcess>>>,
     /// The latest iteration to be run.
     latest: Mutex<Option<(Iteration, Outcome)>>,
 }
 
 /// Whether the program ended in an iteration, and for how long the ranks ran.
-type Outcome = Result<(bool, Duration), KernelError>;
+type Outcome = Result<(bool, Duration), Failure>;
 
 /// `None` for a rank that had ended when it was saved.
 type SharedProcess = Mutex<Option<Process>>;
@@ -217,7 +221,13 @@ impl Ranks {
         order: Order,
         peers: &mut dyn Peers,
     ) -> Result<(), KernelError> {
-        let (id, (has_ended, ran)) = (task.partition.0, self.advance(task, order, peers)?);
+        // The first task of the iteration runs all ranks, and the others share its outcome.
+        let mut latest = self.latest.lock();
+        latest.take_if(|it| it.0 != task.iteration);
+        let advance = || (task.iteration, self.advance(task, order, peers));
+        let outcome = latest.get_or_insert_with(advance).1.clone().map_err(Failure::on_worker);
+        let (id, (has_ended, ran)) = (task.partition.0, outcome?);
+        drop(latest);
         if let Some(process) = &mut *self.process(id)?.lock() {
             let printed = self.take_printed(process, if id == 0 { ran } else { Duration::ZERO });
             task.writes[1] = printed.map_err(|it| Failure::from(it).on_worker())?;
@@ -229,23 +239,28 @@ impl Ranks {
         Ok(())
     }
 
-    /// Runs all this worker's ranks through the iteration, unless an earlier task of it has.
+    /// Runs all this worker's ranks through the iteration.
     fn advance(&self, task: &Task<'_>, order: Order, peers: &mut dyn Peers) -> Outcome {
-        let mut latest = self.latest.lock();
-        if let Some((_, outcome)) = latest.as_ref().filter(|it| it.0 == task.iteration) {
-            return outcome.clone();
-        }
         let worker_of = |id| (id != task.partition).then(|| peers.worker_of(id)).flatten();
         let workers = Vec::from_iter((0..self.host.program.ranks).map(PartitionId).map(worker_of));
         let local = (0..).zip(&workers).filter(|(_, worker)| worker.is_none());
         let (ids, host) = (Vec::from_iter(local.map(|(id, _)| id)), self.host.clone());
         let local: Vec<_> = ids.iter().map(|&id| self.process(id)).collect::<Result<_, _>>()?;
+        let (store, ranks) =
+            ((self.folder(), order.job, order.attempt), [ids[0], ids[ids.len() - 1]]);
+        let readings =
+            files::Readings { store, epoch: task.iteration.0, ranks: ranks.map(u64::from) };
         peers.show_computing(Box::new(move || {
             let computes = |slot: &Slot| slot.bell.is_awake() && !slot.has_ended.load(Relaxed);
             let ids = ids.iter().copied().filter(|&id| computes(host.segment().slot(id)));
             ids.map(PartitionId).collect()
         }));
         let mut locked = Vec::from_iter(local.iter().map(|process| process.lock()));
+        let earlier = if self.may_replay.load(Relaxed) { readings.load()? } else { None };
+        self.may_replay.store(earlier.is_some(), Relaxed);
+        for process in locked.iter_mut().flat_map(|it| it.as_mut()) {
+            earlier.iter().try_for_each(|it| process.give_record(it))?;
+        }
         let mut processes = locked.iter_mut().map(|process| Location::Local(process.as_mut()));
         let locate =
             |worker: Option<u32>| worker.map(Location::Remote).or_else(|| processes.next());
@@ -254,9 +269,15 @@ impl Ranks {
         let order = Order { budget: task.params[1].u64(), ..order };
         let (relay, began) =
             (Relay::new(self.host.segment(), locations, Some(peers)), Instant::now());
-        let outcome = relay.run(order, |it| self.keep_last_words(task, it));
-        let outcome = outcome.map(|has_ended| (has_ended, began.elapsed()));
-        latest.insert((task.iteration, outcome.map_err(Failure::on_worker))).1.clone()
+        let outcome = (relay.run(order, |it| self.keep_last_words(task, it))?, began.elapsed());
+
+        // The iteration cannot be committed before this task ends, and so not without its records.
+        let mut records = files::Records::new();
+        for process in locked.iter_mut().flat_map(|it| it.as_mut()) {
+            process.take_record(&mut records)?;
+        }
+        (!records.is_empty()).then(|| readings.store(&records)).transpose()?;
+        Ok(outcome)
     }
 
     fn take_printed(&self, process: &mut Process, ran: Duration) -> std::io::Result<Buffer> {
@@ -281,7 +302,7 @@ impl Ranks {
         }
     }
 
-    fn process(&self, id: u32) -> Result<Arc<SharedProcess>, KernelError> {
+    fn process(&self, id: u32) -> Result<Arc<SharedProcess>, String> {
         self.here.lock().get(&id).and_then(Weak::upgrade).ok_or("its attempt has ended".into())
     }
 }

@@ -24,6 +24,7 @@ mod spawn;
 use std::ffi::OsString;
 
 use serde::{Deserialize, Serialize};
+pub use stencil_mpi_image::THREAD_COUNTS;
 
 pub use self::driver::drive;
 pub use self::failure::exit_code;

@@ -12,8 +12,10 @@ use std::time::Duration;
 
 use stencil_forensics::{family, oom};
 use stencil_model::Buffer;
-use stencil_mpi_files::Variables;
-use stencil_mpi_rank::shared::{Header, IMAGE_FD, Order, Report, SEGMENT_FD, VARIABLE, VERSION};
+use stencil_mpi_files::{Records, Variables};
+use stencil_mpi_rank::shared::{
+    Header, IMAGE_FD, KEEPS_CLOCKS, Order, Report, SEGMENT_FD, VARIABLE, VERSION,
+};
 
 use crate::failure::{Cause, Failure};
 use crate::host::{Host, memory_file};
@@ -50,7 +52,7 @@ impl Process {
         command.args(&words[1..]).current_dir(folder).stdin(Stdio::null());
         command.env_remove("LD_PRELOAD").envs(variables.iter().cloned()).envs(given);
         command.env("GFORTRAN_UNBUFFERED_PRECONNECTED", "y").env("PWD", folder);
-        command.env(VARIABLE, format!("{VERSION} {rank} {ranks}"));
+        command.env(VARIABLE, format!("{VERSION} {rank} {ranks} {KEEPS_CLOCKS}"));
         stencil_mpi_image::configure(&mut command)?;
         spawn::align_stack(&mut command);
         let (streams, file) = (Streams::attach(&mut command)?, memory_file("stencil-mpi-image")?);
@@ -78,6 +80,19 @@ impl Process {
         bytes.resize(start + self.image.metadata()?.len() as usize);
         self.image.read_exact_at(&mut bytes[start..], 0)?;
         Ok(self.image.set_len(0)?)
+    }
+
+    /// Has a stopped rank take its next iteration's readings of clocks from an earlier record.
+    pub fn give_record(&self, records: &Records) -> std::io::Result<()> {
+        self.image.write_all_at(records.get(&self.rank).map_or(&[], |it| it), 0)
+    }
+
+    /// Adds its record of the iteration that has just ended, if it has one. That must follow each.
+    pub fn take_record(&self, records: &mut Records) -> std::io::Result<()> {
+        let mut record = vec![0; self.image.metadata()?.len() as usize];
+        self.image.read_exact_at(&mut record, 0)?;
+        records.extend((!record.is_empty()).then_some((self.rank, record)));
+        self.image.set_len(0)
     }
 
     /// Has a new process open its files, for the attempt that `order` names.

@@ -30,6 +30,7 @@ fn run(program: Program) -> Result<(), Failure> {
         let outcome = Relay::new(host.segment(), locations, None).run(order, |_| {});
         let ran = began.elapsed();
         for process in &mut processes {
+            process.take_record(&mut Default::default())?;
             output::show(&process.streams.take(ran)?)?;
         }
         if outcome? {

@@ -11,6 +11,7 @@
 //! Only one thread of a process may call these functions, and only after [`start`].
 #![allow(unsafe_code)]
 
+mod clocks;
 mod environment;
 mod inbox;
 mod process;
@@ -20,6 +21,7 @@ pub mod shared;
 use std::cell::UnsafeCell;
 use std::ffi::{c_char, c_int};
 
+pub use self::clocks::{CLOCKS, repeatable};
 pub use self::environment::read as read_variable;
 pub use self::process::{abort, refuse};
 use self::rank::Rank;

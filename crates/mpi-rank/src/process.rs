@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use stencil_mpi_image::{self as image, Run, Saved};
 
 use crate::environment;
-use crate::shared::{Header, IMAGE_FD, Order, Report, Segment, VARIABLE, VERSION};
+use crate::shared::{Header, IMAGE_FD, KEEPS_CLOCKS, Order, Report, Segment, VARIABLE, VERSION};
 
 /// The exit code of a rank that Stencil stops.
 const REFUSED: c_int = 1;
@@ -25,7 +25,7 @@ pub fn attach() -> (u32, Segment<'static>) {
     let text = std::env::var(VARIABLE)
         .unwrap_or_else(|_| refuse("start this program with `stencil mpirun`"));
     let numbers: Vec<u32> = text.split(' ').filter_map(|word| word.parse().ok()).collect();
-    let [VERSION, id, size] = numbers[..] else {
+    let (&[VERSION, id, size], true) = (&numbers[..], text.ends_with(KEEPS_CLOCKS)) else {
         refuse("the program was linked by another release of Stencil; link it again")
     };
     let segment = Segment::attach(size)

@@ -6,6 +6,7 @@ use std::time::Duration;
 use stencil_mpi_image::on_epoch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::clocks::{self, Record};
 use crate::inbox::Inbox;
 use crate::process;
 use crate::shared::{Header, Order, Report, Ring, Round, Segment, Slot, now};
@@ -175,6 +176,10 @@ impl Rank {
     pub fn finalize(&mut self) {
         self.is_finalized = true;
         self.slot().is_finalized.store(true, Relaxed);
+        if let Some(record) = &mut *clocks::running() {
+            record.is_unbuffered = true;
+            record.flush();
+        }
     }
 
     pub fn spend(&mut self, ticks: u32) {
@@ -192,6 +197,8 @@ impl Rank {
     /// that order's action, perhaps in another process.
     fn stop(&mut self, mut report: Report) -> u64 {
         let (slot, mut is_restored) = (self.slot(), false);
+        let mut record = clocks::running().take();
+        record.iter_mut().for_each(Record::flush);
         loop {
             let (seen, from) = (slot.orders_given(), self.id);
             slot.hash.store(self.hash, Relaxed);
@@ -207,16 +214,19 @@ impl Rank {
                 Order::OPEN => process::open_files(self.id, &order, is_restored),
                 Order::SAVE => {
                     self.empty_rings();
+                    record = None;
                     is_restored = process::save();
                 }
                 action => {
                     if action == Order::RUN {
                         self.clock = 0;
+                        record = Some(Record::begin(self.is_finalized));
                         on_epoch(order.round.iteration())
                             .unwrap_or_else(|why| process::refuse(&why));
                     }
                     self.has_progressed &= action != Order::RUN_SETTLED;
                     (self.round, self.budget) = (order.round, order.budget as u32);
+                    *clocks::running() = record;
                     return action;
                 }
             }

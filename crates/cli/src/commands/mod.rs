@@ -65,6 +65,8 @@ pub(crate) enum Command {
     Mpirun(mpirun::Args),
     /// Compile an MPI program in C, with $STENCIL_CC or else cc
     Mpicc(mpicc::Args),
+    /// Compile an MPI program in C++, with $STENCIL_CXX or else c++
+    Mpicxx(mpicc::Args),
     /// Compile an MPI program in Fortran, with $STENCIL_FC or else gfortran
     Mpif90(mpicc::Args),
     /// Have the cluster run a driver, and run it again if it dies
@@ -146,6 +148,7 @@ impl Command {
             Self::Run(args) => run::run(args, context),
             Self::Mpirun(args) => mpirun::run(args, context),
             Self::Mpicc(args) => mpicc::run(args, mpicc::Language::C),
+            Self::Mpicxx(args) => mpicc::run(args, mpicc::Language::Cxx),
             Self::Mpif90(args) => mpicc::run(args, mpicc::Language::Fortran),
             Self::Submit(args) => submit::run(args, context),
             Self::Jobs(cluster) => jobs::run(cluster, context),

@@ -1,4 +1,4 @@
-//! `stencil mpicc` and `stencil mpif90`.
+//! `stencil mpicc`, `stencil mpicxx` and `stencil mpif90`.
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use stencil_client::Monitor;
 use stencil_model::Failure;
-use stencil_mpi_job::{Program, RANKS_MAX};
+use stencil_mpi_job::{Program, RANKS_MAX, THREAD_COUNTS};
 use stencil_protocol::client::PlacementStyle;
 
 use super::bench::job::JobArgs;
@@ -19,6 +19,7 @@ use crate::{Context, Error, Result};
 const LIBRARY_PATH: &str = "LD_LIBRARY_PATH";
 /// A reference run holds each rank's two streams, and the file for its images.
 const FILES_PER_RANK: u64 = 3;
+const ONE_THREAD: &str = "a rank is one thread, so run more ranks instead";
 const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -72,7 +73,7 @@ fn drive(args: &Args, program: Program, context: &Context) -> Result<()> {
     stencil_mpi_job::drive(&mut job, &program, &site.cluster, &spec).map_err(|error| match error {
         stencil_client::Error::Failed(Failure::NotDeterministic { place }) => Error::failed(format!(
             "the ranks sent other messages when iteration {} was run again after a failure. They \
-             must send nothing that depends on a clock, their machine or uninitialised memory",
+             must send nothing that depends on their machine, their process or uninitialised memory",
             place.iteration
         )),
         stencil_client::Error::Failed(Failure::UnlikeMachines { difference, .. }) => {
@@ -104,6 +105,10 @@ impl Args {
             Error::bad_input(format!("cannot use {}: {error}", folder.display()))
         })?;
         let mut command = self.command.clone();
+        // An export may be of a job that an earlier release began with such a line.
+        if command.contains(&":".into()) && self.resume.resume_from.is_none() {
+            return Err(Error::bad_input("all ranks of a job run one program, so `:` is refused"));
+        }
         command[0] = find_executable(Path::new(&command[0]), &folder)?.into();
         if !std::fs::read(&command[0]).is_ok_and(|bytes| stencil_mpi_job::is_linked(&bytes)) {
             return Err(Error::bad_input(format!(
@@ -118,6 +123,14 @@ impl Args {
             let given = word.split_once('=').map(|(name, value)| (name.into(), value.into()));
             let unset = || Error::bad_input(format!("{word} is not set; write -x {word}=VALUE"));
             variables.push(given.or_else(|| inherited(word)).ok_or_else(unset)?);
+        }
+        let wants_threads = |(name, count): &&(OsString, OsString)| {
+            THREAD_COUNTS.iter().any(|it| name == it) && count != "1"
+        };
+        if let Some((name, _)) = variables.iter().find(wants_threads) {
+            return Err(Error::bad_input(format!("{} must be 1: {ONE_THREAD}", name.display())));
+        } else if inherited("OMP_NUM_THREADS").iter().any(|it| wants_threads(&it)) {
+            eprintln!("OMP_NUM_THREADS is ignored: {ONE_THREAD}");
         }
         let is_logged = std::env::var_os("STENCIL_SUBMISSION").is_none();
         Ok(Program { ranks: self.ranks, command, folder: folder.into(), variables, is_logged })

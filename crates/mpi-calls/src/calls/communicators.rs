@@ -18,6 +18,7 @@ fn derive_from(
         u64::from_be_bytes(greatest.try_into().map_err(|_| "another rank made a different call")?);
     mpi.next_context = context + CONTEXTS;
     let made = Communicator::new(members, mpi.world_rank, context, topology);
+    made.iter().for_each(|it| it.handler.set(parent.handler.get()));
     Ok(made.map_or(COMM_NULL, |it| mpi.comms.add(it)))
 }
 
@@ -47,8 +48,7 @@ fn rank_among(members: &[u32], world_rank: u32) -> i32 {
     members.iter().position(|&it| it == world_rank).map_or(UNDEFINED, |it| it as i32)
 }
 
-fn select(members: &[u32], (n, ranks): RankList) -> Result<Members> {
-    let ranks = ranks.read(n)?;
+fn select(members: &[u32], ranks: Vec<i32>) -> Result<Members> {
     let distinct = std::collections::BTreeSet::from_iter(&ranks);
     ensure!(distinct.len() == ranks.len(), "a rank is listed twice");
     ranks.iter().map(|&it| member(members, it)).collect()
@@ -126,13 +126,25 @@ pub fn comm_group(mpi: &mut Mpi, comm: Comm, group: Out<Group>) -> Result {
     add_group(mpi, mpi.comms.get(comm)?.members.clone(), group)
 }
 
-pub fn group_incl(mpi: &mut Mpi, group: Group, ranks: RankList, newgroup: Out<Group>) -> Result {
-    add_group(mpi, select(mpi.groups.get(group)?, ranks)?, newgroup)
+pub fn group_incl(mpi: &mut Mpi, (group, n, ranks): RankList, newgroup: Out<Group>) -> Result {
+    add_group(mpi, select(mpi.groups.get(group)?, ranks.read(n)?)?, newgroup)
 }
 
-pub fn group_excl(mpi: &mut Mpi, group: Group, ranks: RankList, newgroup: Out<Group>) -> Result {
+pub fn group_range_incl(mpi: &mut Mpi, ranges: RangeList, newgroup: Out<Group>) -> Result {
+    let ((group, n, ranges), mut ranks) = (ranges, Vec::new());
+    let members = mpi.groups.get(group)?;
+    for [first, last, stride] in ranges.read(n)? {
+        member(members, first)?;
+        let steps = last.saturating_sub(first).checked_div(stride).ok_or("a stride is 0")?;
+        ensure!(first == last || (last > first) == (stride > 0), "a stride has the wrong sign");
+        ranks.extend((0..=steps).take(members.len() + 1).map(|step| first + step * stride));
+    }
+    add_group(mpi, select(members, ranks)?, newgroup)
+}
+
+pub fn group_excl(mpi: &mut Mpi, (group, n, ranks): RankList, newgroup: Out<Group>) -> Result {
     let all = mpi.groups.get(group)?;
-    let excluded = select(all, ranks)?;
+    let excluded = select(all, ranks.read(n)?)?;
     add_group(mpi, all.iter().copied().filter(|it| !excluded.contains(it)).collect(), newgroup)
 }
 
@@ -144,14 +156,8 @@ pub fn group_rank(mpi: &mut Mpi, group: Group, rank: Out<i32>) -> Result {
     mpi.groups.get(group).map(|it| rank.set(rank_among(it, mpi.world_rank)))
 }
 
-pub fn group_translate_ranks(
-    mpi: &mut Mpi,
-    group1: Group,
-    n: i32,
-    ranks1: Array<i32>,
-    group2: Group,
-    ranks2: OutArray<i32>,
-) -> Result {
+pub fn group_translate_ranks(mpi: &mut Mpi, first: FirstRanks, second: SecondRanks) -> Result {
+    let ((group1, n, ranks1), (group2, ranks2)) = (first, second);
     let (from, to) = (mpi.groups.get(group1)?, mpi.groups.get(group2)?);
     for (index, rank) in ranks1.read(n)?.into_iter().enumerate() {
         let translated = if rank == PROC_NULL { rank } else { rank_among(to, member(from, rank)?) };

@@ -1,6 +1,7 @@
 //! Derived datatypes.
 
 use super::prelude::*;
+use crate::elements::ELEMENTS;
 use crate::layout::Layout;
 
 fn add(mpi: &mut Mpi, layout: Layout, newtype: Out<Datatype>) -> Result {
@@ -51,6 +52,27 @@ pub fn type_indexed(
     })
 }
 
+pub fn type_create_indexed_block(
+    mpi: &mut Mpi,
+    (count, length): Blocks,
+    array_of_displacements: Array<i32>,
+    (old, newtype): Derived,
+) -> Result {
+    let (starts, extent) = (array_of_displacements, mpi.datatypes.get(old)?.extent);
+    add_blocks(mpi, count, newtype, |it| (starts.get(it) as Aint * extent, length, old))
+}
+
+pub fn type_match_size(_: &mut Mpi, typeclass: i32, size: i32, datatype: Out<Datatype>) -> Result {
+    let name = match typeclass {
+        TYPECLASS_INTEGER => format!("INTEGER{size}"),
+        TYPECLASS_REAL => format!("REAL{size}"),
+        TYPECLASS_COMPLEX => format!("COMPLEX{size}"),
+        _ => return Err(format!("there is no class {typeclass} of datatypes")),
+    };
+    let index = ELEMENTS.iter().position(|it| it.0 == name);
+    index.map(|it| datatype.set(Datatype::new(it + 1))).ok_or(format!("there is no MPI_{name}"))
+}
+
 pub fn type_create_struct(
     mpi: &mut Mpi,
     (count, lengths): Lengths,
@@ -63,15 +85,8 @@ pub fn type_create_struct(
     })
 }
 
-pub fn type_create_subarray(
-    mpi: &mut Mpi,
-    ndims: i32,
-    array_of_sizes: Array<i32>,
-    array_of_subsizes: Array<i32>,
-    array_of_starts: Array<i32>,
-    order: i32,
-    (oldtype, newtype): Derived,
-) -> Result {
+pub fn type_create_subarray(mpi: &mut Mpi, part: Subarray, types: Derived) -> Result {
+    let ((ndims, sizes, lengths, starts, order), (oldtype, newtype)) = (part, types);
     let mut axes = Vec::from_iter(0..natural(ndims)?);
     match order {
         ORDER_FORTRAN => {}
@@ -80,8 +95,7 @@ pub fn type_create_subarray(
     }
     let mut layout = Layout::clone(mpi.datatypes.get(oldtype)?);
     for axis in axes {
-        let [size, length, start] =
-            [array_of_sizes, array_of_subsizes, array_of_starts].map(|it| it.get(axis) as Aint);
+        let [size, length, start] = [sizes, lengths, starts].map(|it| it.get(axis) as Aint);
         let is_within = start >= 0 && length >= 0 && start + length <= size;
         ensure!(is_within, "{length} items from {start} are not within an axis of {size}");
         let block = Layout::of_blocks([(start * layout.extent, length as usize, &layout)]);

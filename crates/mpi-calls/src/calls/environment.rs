@@ -11,6 +11,8 @@ pub fn init(mpi: &mut Mpi, _argc: OnlyInC, _argv: OnlyInC) -> Result {
     Ok(())
 }
 
+/// A rank cannot start a thread. OpenMP needs none, since its teams are limited to one, so only a
+/// program that has OpenMP is given `MPI_THREAD_FUNNELED`.
 pub fn init_thread(
     mpi: &mut Mpi,
     argc: OnlyInC,
@@ -18,7 +20,8 @@ pub fn init_thread(
     required: i32,
     provided: Out<i32>,
 ) -> Result {
-    mpi.thread_level = required.min(THREAD_FUNNELED);
+    let most = if crate::entry::has_openmp() { THREAD_FUNNELED } else { THREAD_SINGLE };
+    mpi.thread_level = required.min(most);
     provided.set(mpi.thread_level);
     init(mpi, argc, argv)
 }
@@ -49,10 +52,14 @@ pub fn abort(_: &mut Mpi, _comm: Comm, errorcode: i32) -> Result {
     stencil_mpi_rank::abort(errorcode)
 }
 
-/// A replay must see the same times, so this clock advances by one tick whenever it is read.
+/// Counts from the rank's first reading. It follows the date, which is the one clock that machines
+/// share, but never goes back. A replay gets the readings of the first run.
 pub fn wtime(mpi: &mut Mpi) -> Result<f64> {
-    mpi.clock_readings += 1;
-    Ok(mpi.clock_readings as f64 * TICK_SECONDS)
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
+    let now = stencil_mpi_rank::repeatable(0, now);
+    let (first, latest) = mpi.times.get_or_insert((now, now));
+    *latest = now.max(*latest);
+    Ok((*latest - *first) as f64 * TICK_SECONDS)
 }
 
 pub fn wtick(_: &mut Mpi) -> Result<f64> {
@@ -84,8 +91,26 @@ pub fn error_string(_: &mut Mpi, errorcode: i32, string: OutText, resultlen: Out
     Ok(())
 }
 
-/// An error ends the job under either handler, as the standard permits.
+/// An error ends the job under any handler, as the standard permits. A program's own is called first.
 pub fn comm_set_errhandler(mpi: &mut Mpi, comm: Comm, errhandler: Errhandler) -> Result {
-    ensure!([ERRORS_ARE_FATAL, ERRORS_RETURN].contains(&errhandler), "there is no such handler");
-    mpi.comms.get(comm).map(drop)
+    mpi.handlers.get(errhandler)?;
+    mpi.comms.get(comm).map(|it| it.handler.set(errhandler))
+}
+
+pub fn comm_get_errhandler(mpi: &mut Mpi, comm: Comm, errhandler: Out<Errhandler>) -> Result {
+    mpi.comms.get(comm).map(|it| errhandler.set(it.handler.get()))
+}
+
+pub fn comm_create_errhandler(
+    mpi: &mut Mpi,
+    comm_errhandler_fn: ErrorFunction,
+    errhandler: Out<Errhandler>,
+) -> Result {
+    errhandler.set(mpi.handlers.add(Some(comm_errhandler_fn)));
+    Ok(())
+}
+
+/// The handler itself stays, since communicators may have it. It takes only a few bytes.
+pub fn errhandler_free(mpi: &mut Mpi, errhandler: Out<Errhandler>) -> Result {
+    mpi.handlers.get(errhandler.replace(ERRHANDLER_NULL)).map(drop)
 }

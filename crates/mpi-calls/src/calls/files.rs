@@ -58,15 +58,8 @@ pub fn file_open(
     Ok(())
 }
 
-pub fn file_set_view(
-    mpi: &mut Mpi,
-    fh: File,
-    disp: Offset,
-    etype: Datatype,
-    filetype: Datatype,
-    datarep: Text,
-    _info: Info,
-) -> Result {
+pub fn file_set_view(mpi: &mut Mpi, fh: File, view: View, _info: Info) -> Result {
+    let (disp, etype, filetype, datarep) = view;
     ensure!(datarep.get().eq_ignore_ascii_case(b"native"), "Stencil provides only \"native\" data");
     ensure!(disp >= 0, "the displacement {disp} is negative");
     mpi.datatypes.get(etype)?;

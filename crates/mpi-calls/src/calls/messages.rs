@@ -2,29 +2,59 @@
 
 use super::prelude::*;
 use super::requests::poll;
-use crate::pending::Pending;
+use crate::matching::Envelope;
+use crate::pending::{FROM_NOBODY, Operation, Pending, Transfer};
 
-const FROM_NOBODY: Status = Status::new(PROC_NULL, ANY_TAG, 0);
+/// The stream and the envelope of a message, unless it is for `MPI_PROC_NULL`.
+fn route(mpi: &Mpi, (dest, tag, comm): Dest) -> Result<Option<(u32, Envelope)>> {
+    let comm = mpi.comms.get(comm)?;
+    let route = || Ok((comm.members[comm.check_rank(dest)?], comm.envelope(tag)?));
+    (dest != PROC_NULL).then(route).transpose()
+}
 
-pub fn send(mpi: &mut Mpi, data: Sent, (dest, tag, comm): Dest) -> Result {
-    let (buffer, comm) = (mpi.buffer(data)?, mpi.comms.get(comm)?);
-    if dest != PROC_NULL {
-        mpi.matcher.send(comm.members[comm.check_rank(dest)?], comm.envelope(tag)?, &buffer.pack());
-    }
-    Ok(())
+fn sending(mpi: &Mpi, data: Sent, dest: Dest) -> Result<Transfer> {
+    Ok(Transfer::Send(mpi.buffer(data)?, route(mpi, dest)?))
+}
+
+fn receiving(mpi: &Mpi, data: Received, (source, tag, comm): Source) -> Result<Transfer> {
+    Ok(Transfer::Receive(mpi.buffer(data)?, mpi.comms.get(comm)?.pattern(source, tag)?))
+}
+
+pub fn send(mpi: &mut Mpi, data: Sent, dest: Dest) -> Result {
+    sending(mpi, data, dest)?.start(&mut mpi.matcher).map(drop)
 }
 
 pub fn isend(mpi: &mut Mpi, data: Sent, dest: Dest, request: Out<Request>) -> Result {
-    send(mpi, data, dest)?;
-    Pending::Done(Status::EMPTY).defer(mpi, request)
+    sending(mpi, data, dest)?.start(&mut mpi.matcher)?.defer(mpi, request)
 }
 
-fn send_synchronously(mpi: &mut Mpi, data: Sent, (dest, tag, comm): Dest) -> Result<Pending> {
-    let (buffer, comm) = (mpi.buffer(data)?, mpi.comms.get(comm)?);
-    if dest == PROC_NULL {
+/// It works even if the receive has not been posted.
+pub fn rsend(mpi: &mut Mpi, data: Sent, dest: Dest) -> Result {
+    send(mpi, data, dest)
+}
+
+pub fn irsend(mpi: &mut Mpi, data: Sent, dest: Dest, request: Out<Request>) -> Result {
+    isend(mpi, data, dest, request)
+}
+
+fn persist(transfer: Transfer, mpi: &mut Mpi, request: Out<Request>) -> Result {
+    request.set(mpi.requests.add(Operation { active: None, persistent: Some(transfer) }));
+    Ok(())
+}
+
+pub fn send_init(mpi: &mut Mpi, data: Sent, dest: Dest, request: Out<Request>) -> Result {
+    persist(sending(mpi, data, dest)?, mpi, request)
+}
+
+pub fn recv_init(mpi: &mut Mpi, data: Received, source: Source, request: Out<Request>) -> Result {
+    persist(receiving(mpi, data, source)?, mpi, request)
+}
+
+fn send_synchronously(mpi: &mut Mpi, data: Sent, dest: Dest) -> Result<Pending> {
+    let buffer = mpi.buffer(data)?;
+    let Some((stream, envelope)) = route(mpi, dest)? else {
         return Ok(Pending::Done(Status::EMPTY));
-    }
-    let (stream, envelope) = (comm.members[comm.check_rank(dest)?], comm.envelope(tag)?);
+    };
     mpi.matcher.send_synchronously(stream, envelope, &buffer.pack()).map(Pending::Receive)
 }
 
@@ -36,21 +66,13 @@ pub fn issend(mpi: &mut Mpi, data: Sent, dest: Dest, request: Out<Request>) -> R
     send_synchronously(mpi, data, dest)?.defer(mpi, request)
 }
 
-fn post(mpi: &mut Mpi, data: Sent, (source, tag, comm): Source) -> Result<Pending> {
-    let buffer = mpi.buffer(data)?;
-    Ok(match mpi.comms.get(comm)?.pattern(source, tag)? {
-        Some(pattern) => Pending::Receive(mpi.matcher.post(pattern, Some(buffer))?),
-        None => Pending::Done(FROM_NOBODY),
-    })
-}
-
 pub fn recv(mpi: &mut Mpi, data: Received, source: Source, status: Out<Status>) -> Result {
-    status.set(post(mpi, data, source)?.wait(&mut mpi.matcher)?);
+    status.set(receiving(mpi, data, source)?.start(&mut mpi.matcher)?.wait(&mut mpi.matcher)?);
     Ok(())
 }
 
 pub fn irecv(mpi: &mut Mpi, data: Received, source: Source, request: Out<Request>) -> Result {
-    post(mpi, data, source)?.defer(mpi, request)
+    receiving(mpi, data, source)?.start(&mut mpi.matcher)?.defer(mpi, request)
 }
 
 pub fn sendrecv(

@@ -33,10 +33,27 @@ tuples! {
     Source { source: i32, tag: i32, comm: Comm }
     /// The root of a collective, and its communicator.
     Root { root: i32, comm: Comm }
-    /// A count, and so many ranks.
-    RankList { n: i32, ranks: Array<i32> }
+    /// A group, a count, and so many of its ranks, or ranges of them.
+    RankList { group: Group, n: i32, ranks: Array<i32> }
+    RangeList { group: Group, n: i32, ranges: Ranges }
+    /// The same, in a call that has two groups.
+    FirstRanks { group1: Group, n: i32, ranks1: Array<i32> }
+    SecondRanks { group2: Group, ranks2: OutArray<i32> }
     /// A count, and so many requests.
     Requests { count: i32, array_of_requests: OutArray<Request> }
+    /// The same, in `MPI_Waitsome`, and the count and the indexes of those that it completes.
+    Awaited { incount: i32, array_of_requests: OutArray<Request> }
+    Completed { outcount: Out<i32>, array_of_indices: OutIndexes, array_of_statuses: OutArray<Status> }
+    /// A rank's neighbours in a graph.
+    Sources { indegree: i32, sources: Array<i32>, sourceweights: Array<i32> }
+    Destinations { outdegree: i32, destinations: Array<i32>, destweights: Array<i32> }
+    /// The axes of a grid, as a call reads them and as one writes them.
+    Axes { ndims: i32, dims: Array<i32>, periods: Array<Flag>, reorder: Flag }
+    OutAxes { maxdims: i32, dims: OutArray<i32>, periods: OutArray<Flag> }
+    /// An array's axes, and a box within it.
+    Subarray { ndims: i32, array_of_sizes: Array<i32>, array_of_subsizes: Array<i32>, array_of_starts: Array<i32>, order: i32 }
+    /// The part of a file that a rank sees.
+    View { disp: Offset, etype: Datatype, filetype: Datatype, datarep: Text }
     /// A datatype, and one that is made from it.
     Derived { oldtype: Datatype, newtype: Out<Datatype> }
     /// How many blocks a datatype has, and the length of all or of each.

@@ -42,6 +42,12 @@ pub fn reduce(mpi: &mut Mpi, operands: Operands, (root, comm): Root) -> Result {
     combine(mpi, &reduction(mpi, (sendbuf, sendbuf, count, datatype, op))?, comm).map(drop)
 }
 
+pub fn scan(mpi: &mut Mpi, operands: Operands, comm: Comm) -> Result {
+    let reduction = reduction(mpi, operands)?;
+    output(mpi, operands)?.unpack(&mpi.collective(comm)?.scan(&reduction)?);
+    Ok(())
+}
+
 /// Each rank sends its value to every rank, so the messages grow as the square of the ranks.
 pub fn iallreduce(mpi: &mut Mpi, operands: Operands, comm: Comm, request: Out<Request>) -> Result {
     let reduction = reduction(mpi, operands)?;

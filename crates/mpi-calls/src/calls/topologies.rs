@@ -4,15 +4,8 @@ use super::communicators::derive;
 use super::prelude::*;
 use crate::communicator::{Axis, Grid, Topology};
 
-pub fn cart_create(
-    mpi: &mut Mpi,
-    comm_old: Comm,
-    ndims: i32,
-    dims: Array<i32>,
-    periods: Array<Flag>,
-    _reorder: Flag,
-    comm_cart: Out<Comm>,
-) -> Result {
+pub fn cart_create(mpi: &mut Mpi, comm_old: Comm, axes: Axes, comm_cart: Out<Comm>) -> Result {
+    let (ndims, dims, periods, _reorder) = axes;
     let (all, lengths) = (&mpi.comms.get(comm_old)?.members, dims.read(ndims)?);
     let size = lengths.iter().fold(1_usize, |size, &it| size.saturating_mul(it as usize));
     ensure!(
@@ -48,15 +41,8 @@ pub fn cart_rank(mpi: &mut Mpi, comm: Comm, coords: Array<i32>, rank: Out<i32>) 
     Ok(())
 }
 
-pub fn cart_get(
-    mpi: &mut Mpi,
-    comm: Comm,
-    maxdims: i32,
-    dims: OutArray<i32>,
-    periods: OutArray<Flag>,
-    coords: OutArray<i32>,
-) -> Result {
-    let own = mpi.comms.get(comm)?;
+pub fn cart_get(mpi: &mut Mpi, comm: Comm, axes: OutAxes, coords: OutArray<i32>) -> Result {
+    let (own, (maxdims, dims, periods)) = (mpi.comms.get(comm)?, axes);
     let axes = own.grid()?.0.iter().take(natural(maxdims)?);
     dims.write(axes.clone().map(|it| it.length));
     periods.write(axes.map(|it| it.is_periodic.into()));
@@ -103,12 +89,8 @@ pub fn dims_create(_: &mut Mpi, nnodes: i32, ndims: i32, dims: OutArray<i32>) ->
 pub fn dist_graph_create_adjacent(
     mpi: &mut Mpi,
     comm_old: Comm,
-    indegree: i32,
-    sources: Array<i32>,
-    _sourceweights: Array<i32>,
-    outdegree: i32,
-    destinations: Array<i32>,
-    _destweights: Array<i32>,
+    (indegree, sources, _): Sources,
+    (outdegree, destinations, _): Destinations,
     _info: Info,
     _reorder: Flag,
     comm_dist_graph: Out<Comm>,

@@ -21,11 +21,15 @@ pub use self::ring::Ring;
 
 /// Changes with the layout or its meaning, since a model may have been linked by another build.
 pub const VERSION: u32 = 3;
-/// The variable that holds `VERSION RANK SIZE` in a rank's environment.
+/// Says that the worker keeps the records of clocks. Earlier builds of the library overlook this word,
+/// so their programs still run, and their exports can be resumed.
+pub const KEEPS_CLOCKS: &str = "clocks";
+/// The variable that holds `VERSION RANK SIZE KEEPS_CLOCKS` in a rank's environment.
 pub const VARIABLE: &str = "STENCIL_MPI_RANK";
 /// A rank's descriptor of the shared memory.
 pub const SEGMENT_FD: RawFd = 900;
 /// Its descriptor of the file in memory through which images pass. It is empty for a fresh start.
+/// While the rank runs, it holds the record of its clocks.
 pub const IMAGE_FD: RawFd = 901;
 
 /// A stretch of the job that ends when every rank has stopped: an iteration, and a count within it.
