@@ -182,6 +182,8 @@ These replace much of what the entries above say about capture, machines and fil
 - [mpi-files.md](mpi-files.md): ranks' files are undone by blocks, and ranks of lost attempts are fenced.
 - [mpi-calls.md](mpi-calls.md): calls whose results do not depend on timing, and the runs of MITgcm and CoMD.
 - [mpi-ranks.md](mpi-ranks.md): an iteration ends at a deterministic cut, by logical time.
+- [mpi-clocks.md](mpi-clocks.md): ranks read true clocks, and workers record the readings for replays.
+- [mpi-shell.md](mpi-shell.md): a rank traces its shell commands, and makes their changes to files itself.
 - [mpi-resume-checks.md](mpi-resume-checks.md): an MPI resume checks everything before it changes anything.
 
 ## Operating
