@@ -246,6 +246,11 @@ impl Balancer {
         Some(self.carry_out(verdict, now))
     }
 
+    /// The patch that would be made if the present pause ended now.
+    pub fn plan_for_pause(&self) -> Option<&Rearrangement> {
+        self.placed.for_pause.as_ref().map(|it| &it.plan.patch)
+    }
+
     /// Takes a sample if other ranks should have the work, or if a pause may even it out.
     fn review_selection(&mut self, now: &Situation) -> Option<Advice> {
         let (reviewed_ms, was_paused) = self.placed.reviewed;
@@ -495,17 +500,8 @@ impl Balancer {
         };
         let pays = self.pays(gain, stall, lasts_ms, span, now);
         if let Some(Choice { idle, forecast_ms, .. }) = choice {
-            let (step_ms, busiest_ms) = (window.iteration_ms(), plan.after_ms);
-            tracing::info!(
-                ?idle,
-                step_ms,
-                forecast_ms,
-                busiest_ms,
-                stall.ms,
-                now.is_paused,
-                pays,
-                "balancing: a choice"
-            );
+            let times_ms = [window.iteration_ms(), *forecast_ms, plan.after_ms, stall.ms];
+            tracing::info!(?idle, ?times_ms, pays, "balancing: a choice");
         }
         pays.then_some((gain, stall))
     }

@@ -75,10 +75,11 @@ impl Transfers {
         })
     }
 
-    /// Begins to time a patch that has just been advised.
+    /// Begins to time a patch that has just been advised, unless it reads from the stores.
     pub fn on_patch(&mut self, bytes: f64, now: &Situation) {
         let before = (now.time_ms, now.iterations);
-        self.timed = Some(Timed { bytes, previous: now.placed_at, before, after: None });
+        let timed = Timed { bytes, previous: now.placed_at, before, after: None };
+        self.timed = Some(timed).filter(|_| !now.is_paused);
     }
 
     /// Gives up timing a patch, because a rollback has come between.
