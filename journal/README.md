@@ -132,6 +132,8 @@ An entry describes the code as it was then, so it may name files that have since
 - [north-fold.md](north-fold.md): three links that each supply what they hold, so tiles need not be symmetric; points on the fold are left alone.
 - [global-ocean.md](global-ocean.md): a whole model against MPI; the compiler flag that halved its speed, and where the rest of the time goes.
 - [input-guard.md](input-guard.md): a read-only view and canaries, in place of hashing every native task's inputs twice.
+- [sealed-inputs.md](sealed-inputs.md): read-only pages in place of hashes, wherever they cost less.
+- [twins-or-sealed-statics.md](twins-or-sealed-statics.md): why a library with static work arrays still has a twin.
 - [unhashed-inputs.md](unhashed-inputs.md): regions and a cleared stack, in place of hashes or protection keys.
 - [halo-pool.md](halo-pool.md): which spare halo buffers a core keeps.
 - [forcing.md](forcing.md): tiles, not the driver, know which records of a forcing they hold.

@@ -1,6 +1,6 @@
 # Guarding a native kernel's inputs with a read-only view
 
-Hashes then [came back for every task](bugs/stray-write-to-an-input.md), and are now [skipped where no pointer can reach an input](unhashed-inputs.md). The view remains.
+Hashes then [came back for every task](bugs/stray-write-to-an-input.md), and are now [skipped where an input is sealed](sealed-inputs.md). The view remains.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Guarding a native kernel's inputs without reading them
 
+[Seals](sealed-inputs.md) have replaced this design. Its code is in commit 97e08a27.
+
 ## The problem
 
 [Every task's inputs were hashed twice](bugs/stray-write-to-an-input.md), since [the read-only view](input-guard.md) sees no store through a pointer to an output.

@@ -16,7 +16,7 @@ SOURCE = f"""
 typedef volatile double *pointer;
 __attribute__((noipa)) static void add_to_row(pointer array, int count, int row, int amount) {{
   pointer volatile *rows = malloc(count * sizeof *rows);
-  for (int i = 0; i < count; i++) rows[i] = array + i * {COLUMNS};
+  for (int i = 0; i < count; i++) rows[i] = array + i % {ROWS} * {COLUMNS};
   *rows[row] += amount;
   free((void *)rows);
 }}
@@ -36,11 +36,8 @@ int look(stencil_task *task) {{
 """
 
 
-@pytest.fixture(params=["0", "1"], ids=["hashed", "skipping hashes"])
-def worker(
-    tmp_path: Path, request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch
-) -> Iterator[Path]:
-    monkeypatch.setenv("STENCIL_SKIP_INPUT_HASHES", request.param)
+@pytest.fixture
+def worker(tmp_path: Path) -> Iterator[Path]:
     with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
         yield cluster.folder
 
@@ -63,9 +60,11 @@ def test_the_row_of_a_nan_is_not_in_another_field(worker: Path) -> None:
     assert leaves_input_alone(worker, "STENCIL_AT2(double, out, INT32_MIN, 5) += 1000")
 
 
-def test_a_pointer_just_beyond_a_new_block(worker: Path) -> None:
+@pytest.mark.parametrize("count", [256, 6000])
+def test_a_pointer_just_beyond_a_new_block(worker: Path, count: int) -> None:
+    breach = f"add_to_row(out.data, {count}, {count + 44}, 1)"
     with pytest.raises(stencil.JobFailed, match="`look`"):
-        leaves_input_alone(worker, "add_to_row(out.data, 256, 300, 1)", "add_to_row(u, 512, 0, 0)")
+        leaves_input_alone(worker, breach, f"add_to_row(u, {2 * count}, 0, 0)")
 
 
 @pytest.mark.parametrize(
@@ -75,5 +74,6 @@ def test_a_pointer_just_beyond_a_new_block(worker: Path) -> None:
 )
 def test_a_pointer_in_a_field(worker: Path, dtype: str, place: int, shift: int) -> None:
     slot = f"*(pointer *)(kept + {place})"
+    leave = f"if (task->iteration == {STEPS - 3}) {slot} = u + {shift}"
     with pytest.raises(stencil.JobFailed, match=r"`look`.*read-only"):
-        leaves_input_alone(worker, f"({slot})[{-shift}] += 1", f"{slot} = u + {shift}", dtype)
+        leaves_input_alone(worker, f"({slot})[{-shift}] += 1", leave, dtype)

@@ -1,5 +1,6 @@
 //! Bytes that can be viewed as numbers.
 
+use std::any::Any;
 use std::sync::OnceLock;
 
 use bytemuck::{Pod, Zeroable};
@@ -18,7 +19,7 @@ const SLACK_BYTES: usize = 64 << 10;
 const MOVED_BYTES: usize = 4 << 20;
 
 /// Memory, aligned to 64 bytes, that another process can see too.
-pub trait SharedMemory: Send + Sync {
+pub trait SharedMemory: Any + Send + Sync {
     /// Its bytes.
     fn bytes(&self) -> &[u8];
     /// Its bytes, to be changed.
@@ -122,6 +123,11 @@ impl Buffer {
     /// Whether the contents are in [`SharedMemory`].
     pub fn is_shared(&self) -> bool {
         self.shared.get().is_some()
+    }
+
+    /// That memory, if it is of this type.
+    pub fn memory<T: SharedMemory>(&self) -> Option<&T> {
+        (&**self.shared.get()? as &dyn Any).downcast_ref()
     }
 
     /// Moves the contents into `memory`, which is large enough, unless they are shared already.

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use crate::fold::Image;
 use crate::land::all_zero;
-use crate::{Channel, FieldId, Halo, Layout, Link, PartitionId, Schema, Tile, Topology, messages};
+use crate::{
+    Buffer, Channel, FieldId, Halo, Layout, Link, PartitionId, Schema, Tile, Topology, messages,
+};
 
 /// Cuts from `stored`, the field of `partition`, one halo for each of its `links`, overwriting
 /// `halos`. A link that does not send gets an empty one.
@@ -128,14 +130,20 @@ impl StoredLand {
 
     /// Makes the land zero within `rows`, which are bytes of `stored`. Each run of bytes that is
     /// not zero yet is first given to `keep`, with its offset.
-    pub fn hide(&self, stored: &mut [u8], rows: Range<usize>, mut keep: impl FnMut(usize, &[u8])) {
+    pub fn hide(
+        &self,
+        stored: &mut Buffer,
+        rows: Range<usize>,
+        mut keep: impl FnMut(usize, &[u8]),
+    ) {
         // On a grid with one axis, a run may reach across several bands of rows.
         let within = |run: &Range<usize>| run.start.max(rows.start)..run.end.min(rows.end);
         for run in self.runs.iter().map(within).filter(|run| !run.is_empty()) {
-            let bytes = &mut stored[run.clone()];
+            // A mutable borrow of shared memory may take a system call.
+            let bytes = &stored[run.clone()];
             if !all_zero(bytes) {
                 keep(run.start, bytes);
-                bytes.fill(0);
+                stored[run].fill(0);
             }
         }
     }

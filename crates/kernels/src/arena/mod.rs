@@ -2,9 +2,11 @@
 //!
 //! It is one sparse file in memory. Python's hosts map it too, and native kernels get their inputs
 //! through the *view*, which is a second, read-only mapping in this process. Fields lie in
-//! *regions* that are far apart, so that no index into one field reaches another.
+//! *regions* that are far apart, so that no index into one field reaches another. A large block has its
+//! pages to itself, so that it can be [sealed](seal).
 #![allow(unsafe_code)]
 
+mod seal;
 mod space;
 
 use std::ffi::c_int;
@@ -20,12 +22,13 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use stencil_model::{Buffer, FieldId, KernelError, SharedMemory};
 
+pub use self::seal::Seal;
 use self::space::{HUGE_PAGE_BYTES, Space};
 use crate::python::mapping;
 
 const ARENA_BYTES: usize = 1 << 43;
 /// Fields take all but the last in turn. That has whatever else is shared, such as halos.
-const REGIONS: usize = u32::BITS as usize;
+const REGIONS: usize = 32;
 const REGION_BYTES: usize = ARENA_BYTES / REGIONS;
 /// A region begins with this much unused room, which no 32-bit index of an item can cross.
 const MOAT_BYTES: usize = 8 << 32;
@@ -37,6 +40,8 @@ const SHIFT_BYTES: usize = 512 << 20;
 /// Each block has this much room before it and after it, which belongs to nothing else. It is a
 /// cache line, so no two cores share one.
 pub const FENCE_BYTES: usize = 64;
+/// A block of this many pages has them to itself. A smaller one would waste too much of the last.
+const OWN_PAGES_MIN: usize = 8;
 /// Makes huge pages at once, even where `shmem_enabled` is `never`. Linux refuses it before 6.1.
 const MADV_COLLAPSE: c_int = 25;
 
@@ -54,8 +59,11 @@ pub struct Arena {
 
 struct Block {
     arena: &'static Arena,
-    /// Its offsets, with those of its fences.
+    /// Its offsets, with those of its fences and of the rest of its own pages.
     extent: Range<usize>,
+    /// The addresses between its fences.
+    contents: Range<usize>,
+    seal: Option<Seal>,
 }
 
 /// This process's arena, which is made on first use.
@@ -74,10 +82,20 @@ pub fn existing() -> Option<&'static Arena> {
     ARENAS.get(GENERATION.load(Relaxed))?.get()?.as_ref().ok()
 }
 
-/// A bit that stands for the region of this address of the writable mapping, or else zero.
-pub fn region_bit(address: usize) -> u32 {
-    let arena = existing().filter(|arena| arena.has_address(address));
-    arena.map_or(0, |arena| 1 << ((address - arena.start) / REGION_BYTES))
+/// The seal of the block that holds `buffer`, if it can have one.
+pub fn seal_of(buffer: &Buffer) -> Option<&Seal> {
+    buffer.memory::<Block>()?.seal.as_ref()
+}
+
+/// Call it before anything writes to the block of `buffer` without borrowing that mutably.
+pub fn open(buffer: &Buffer) {
+    seal_of(buffer).into_iter().for_each(Seal::open);
+}
+
+/// Sets the access to these addresses of either mapping, and returns whether Linux has agreed.
+fn protect(pages: Range<usize>, access: c_int) -> bool {
+    // SAFETY: they stay readable. Rust's code never uses the view, and opens a seal before it writes.
+    unsafe { libc::mprotect(pages.start as _, pages.len(), access) == 0 }
 }
 
 /// Where the blocks of this region begin. The shifts of neighbouring regions differ most.
@@ -198,10 +216,7 @@ impl Arena {
     }
 
     fn protect_view(&self, pages: Range<usize>, access: c_int) -> bool {
-        // SAFETY: Rust's code never uses the view.
-        unsafe {
-            libc::mprotect((pages.start + Self::VIEW_DISTANCE) as _, pages.len(), access) == 0
-        }
+        protect(pages.start + Self::VIEW_DISTANCE..pages.end + Self::VIEW_DISTANCE, access)
     }
 
     /// If the region that is `wanted` is full, the block goes in another.
@@ -212,18 +227,26 @@ impl Arena {
         spare: usize,
     ) -> Option<Box<dyn SharedMemory>> {
         let whole = (len + spare).next_multiple_of(FENCE_BYTES) + 2 * FENCE_BYTES;
+        let page = rustix::param::page_size();
+        let align = if whole >= OWN_PAGES_MIN * page { page } else { FENCE_BYTES };
+        let taken = whole.next_multiple_of(align);
         let mut spaces = (wanted..REGIONS).chain(0..wanted).map(|it| self.regions[it].lock());
-        let ((extent, new), space) = spaces.find_map(|mut it| Some((it.take(whole)?, it)))?;
+        let ((extent, new), space) =
+            spaces.find_map(|mut it| Some((it.take(taken, align)?, it)))?;
+        let inset = FENCE_BYTES + wanted * STAGGER_BYTES % (taken - whole + FENCE_BYTES);
         // A region's first page stays small, so that a small job takes little memory. So does spare room.
         let second = first_page(extent.start / REGION_BYTES) + HUGE_PAGE_BYTES;
-        let needed = (extent.start + len + 1).next_multiple_of(HUGE_PAGE_BYTES);
+        let needed = (extent.start + inset + len).next_multiple_of(HUGE_PAGE_BYTES);
         let huge = new.start.max(second)..new.end.min(needed);
         // The next block may share the last page, and Linux gives up on a page that is in use.
         let last = huge.end.saturating_sub(HUGE_PAGE_BYTES).max(huge.start);
         self.collapse(last..huge.end);
         drop(space);
         self.collapse(huge.start..last);
-        Some(Box::new(Block { arena: self, extent }))
+        let start = self.start + extent.start;
+        let contents = start + inset..start + inset + whole - 2 * FENCE_BYTES;
+        let seal = (align == page).then(|| Seal::new(start..start + taken));
+        Some(Box::new(Block { arena: self, extent, contents, seal }))
     }
 
     /// Asks for huge pages at these offsets, which no other thread uses yet.
@@ -243,8 +266,7 @@ impl Arena {
 
 impl Block {
     fn contents(&self) -> *mut [u8] {
-        let start = self.arena.start + self.extent.start + FENCE_BYTES;
-        std::ptr::slice_from_raw_parts_mut(start as _, self.extent.len() - 2 * FENCE_BYTES)
+        std::ptr::slice_from_raw_parts_mut(self.contents.start as _, self.contents.len())
     }
 
     /// Whether it was made by this process, and not by one that has since forked.
@@ -260,6 +282,7 @@ impl SharedMemory for Block {
     }
 
     fn bytes_mut(&mut self) -> &mut [u8] {
+        self.seal.iter().for_each(Seal::open);
         // SAFETY: as above.
         unsafe { &mut *self.contents() }
     }
@@ -274,6 +297,7 @@ impl Drop for Block {
         if !self.is_own() {
             return;
         }
+        self.seal.iter().for_each(Seal::open);
         let mut space = self.arena.regions[self.extent.start / REGION_BYTES].lock();
         let pages = space.free(self.extent.clone());
         if !pages.is_empty() {
@@ -307,14 +331,12 @@ mod tests {
 
     #[test]
     fn a_field_and_its_copies_keep_to_a_region_of_their_own() {
-        let region = |buffer: &Buffer| region_bit(buffer.as_ptr().addr());
+        let region = |buffer: &Buffer| share(buffer).unwrap() / REGION_BYTES;
         let [mut u, mut v, halo] = [100; 3].map(Buffer::zeroed);
-        assert_eq!(region(&u), 0);
         adopt(&mut u, FieldId(3));
         adopt(&mut v, FieldId(4));
-        share(&halo).unwrap();
         u.resize(100_000);
-        assert_eq!([&u, &u.clone(), &v, &halo].map(region), [1 << 3, 1 << 3, 1 << 4, 1 << 31]);
+        assert_eq!([&u, &u.clone(), &v, &halo].map(region), [3, 3, 4, 31]);
     }
 
     #[test]

@@ -25,11 +25,16 @@ impl Space {
         Self { gaps: [(start, end)].into(), by_length, used: BTreeSet::new() }
     }
 
-    /// Takes `len` bytes. Also returns the huge pages that they are the first to use, as offsets.
-    pub fn take(&mut self, len: usize) -> Option<(Range<usize>, Range<usize>)> {
-        let &(room, start) = self.by_length.range((len, 0)..).next()?;
-        self.remove_gap(start..start + room);
-        self.add_gap(start + len..start + room);
+    /// Takes `len` bytes, from a multiple of `align`. Also returns the huge pages that they are the first
+    /// to use, as offsets.
+    pub fn take(&mut self, len: usize, align: usize) -> Option<(Range<usize>, Range<usize>)> {
+        let fits =
+            |&&(room, gap): &&(usize, usize)| gap.next_multiple_of(align) + len <= gap + room;
+        let &(room, gap) = self.by_length.range((len, 0)..).find(fits)?;
+        let start = gap.next_multiple_of(align);
+        self.remove_gap(gap..gap + room);
+        self.add_gap(gap..start);
+        self.add_gap(start + len..gap + room);
         let pages = start / HUGE_PAGE_BYTES..(start + len).div_ceil(HUGE_PAGE_BYTES);
         Some((start..start + len, span(pages.filter(|&page| self.used.insert(page)))))
     }
@@ -80,8 +85,10 @@ mod tests {
         for step in 0..20_000_u32 {
             let draw = xxh3_64(&step.to_le_bytes()) as usize;
             if step < 10_000 && draw % 200 >= live.len() {
-                let (block, _) =
-                    space.take(64 + (draw >> 8) % (64 << ((draw >> 40) % 19))).unwrap();
+                let len = 64 + (draw >> 8) % (64 << ((draw >> 40) % 19));
+                let align = if draw >> 63 == 0 { 1 } else { 4096 };
+                let (block, _) = space.take(len, align).unwrap();
+                assert_eq!((block.start % align, block.len()), (0, len));
                 assert!(live.iter().all(|it| is_apart(it, &block)));
                 live.push(block);
             } else if !live.is_empty() {

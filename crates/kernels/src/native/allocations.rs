@@ -13,8 +13,6 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-use super::guard::{MAY_SKIP, must_clear};
-
 /// Noting a block of this size costs little beside using it.
 const LARGE_BYTES: usize = 64 << 10;
 /// These functions of the C library keep a block that they are given, or free it.
@@ -154,7 +152,7 @@ pub fn address_of(name: &str, with_new: bool) -> Option<usize> {
     let function = match name {
         "malloc" => malloc as *const (),
         "calloc" => calloc as _,
-        "realloc" => clearing_realloc as _,
+        "realloc" => realloc as _,
         "reallocarray" => reallocarray as _,
         "aligned_alloc" => aligned_alloc as _,
         "posix_memalign" => posix_memalign as _,
@@ -201,9 +199,8 @@ fn forget(address: *mut c_void) {
 
 unsafe extern "C" fn malloc(bytes: usize) -> *mut c_void {
     // A noted block is cleared, since old pointers in it would be taken for the library's.
-    let is_cleared = OWNER.get().1 || must_clear(bytes);
     // SAFETY: both take any size.
-    unsafe { if is_cleared { calloc(1, bytes) } else { note(libc::malloc(bytes), bytes) } }
+    unsafe { if OWNER.get().1 { calloc(1, bytes) } else { note(libc::malloc(bytes), bytes) } }
 }
 
 /// C++'s own operator is called only if there is no room, so that it throws.
@@ -258,28 +255,10 @@ unsafe extern "C" fn reallocarray(address: *mut c_void, count: usize, size: usiz
     unsafe { realloc(address, count.saturating_mul(size)) }
 }
 
-/// What it adds to the block holds no [leftovers](super::leftovers).
-unsafe extern "C" fn clearing_realloc(address: *mut c_void, bytes: usize) -> *mut c_void {
-    // SAFETY: the arguments are passed on. Each block is allocated, or else is null and has no size.
-    unsafe {
-        let (old, block) = (libc::malloc_usable_size(address), realloc(address, bytes));
-        if must_clear(bytes) && libc::malloc_usable_size(block) > old {
-            block.byte_add(old).write_bytes(0, libc::malloc_usable_size(block) - old);
-        }
-        block
-    }
-}
-
-/// A small block is cleared, or a later task could find its pointers just beyond a block of its own.
 unsafe extern "C" fn free(address: *mut c_void) {
     forget(address);
-    // SAFETY: the argument is passed on. The block is allocated, or else is null and has no size.
-    unsafe {
-        if *MAY_SKIP && let bytes @ 1..LARGE_BYTES = libc::malloc_usable_size(address) {
-            libc::explicit_bzero(address, bytes);
-        }
-        libc::free(address);
-    }
+    // SAFETY: the argument is passed on.
+    unsafe { libc::free(address) }
 }
 
 unsafe extern "C" fn getline(line: &mut *mut c_char, room: &mut usize, file: *mut c_void) -> isize {

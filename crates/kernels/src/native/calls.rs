@@ -14,8 +14,8 @@ use stencil_model::{
     RandomStream, Task, Terms, TopologyId, messages,
 };
 
-use super::guard::{Loan, must_clear};
-use super::{canaries, leftovers, reads, stops};
+use super::guard::Loan;
+use super::{canaries, reads, stops};
 use crate::signature::AXES_MAX;
 use crate::signature::{Argument, Signature, readers};
 use crate::view::View;
@@ -139,10 +139,7 @@ pub fn call(entry: Entry, signature: &Signature, task: &mut Task<'_>) -> Result<
     };
     // SAFETY: the library was built for this version of the interface. The rest is up to its author.
     // On Linux, `catch_unwind` keeps no state that a jump over it would lose.
-    let kernel = || unsafe {
-        leftovers::clear_stack(must_clear);
-        entry(&mut call)
-    };
+    let kernel = || unsafe { entry(&mut call) };
     // SAFETY: as above.
     let run = || unsafe { stops::catch(|| catch_unwind(AssertUnwindSafe(kernel))) };
     let (outcome, gave_bad_address) = reads::watching(run);

@@ -1,45 +1,38 @@
-//! Fails a task that changes one of its inputs (`journal/input-guard.md`).
+//! Fails a task that changes one of its inputs (`journal/sealed-inputs.md`).
 //!
-//! Each input is hashed before and after its task. With [`MAY_SKIP`], one is left out if the task should
-//! have no writable address for it:
+//! One rule holds: whenever any address of an input is writable, its task has a hash of it, and compares
+//! that at its end. An input has two addresses:
 //!
 //! - A worker lends it through the arena's read-only view. A store there has it hashed, opens the view
 //!   and proceeds. So a kernel that only stores back what was there passes, as Fortran's copy-out must.
-//! - It lies in another region of the arena than all that the task may write, so no index reaches it.
-//! - No earlier task has left a pointer. The library's memory is as it was set up, no field has been
-//!   seen to hold an address, and [other memory](leftovers) is cleared.
+//! - Its other address is writable unless it is [sealed](Seal). A store to a sealed block fails the task.
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
-use std::ffi::{c_int, c_void};
+use std::ffi::c_int;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{LazyLock, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use crossbeam_utils::CachePadded;
-use stencil_model::{Buffer, Dtype, KernelError, Task};
+use stencil_model::{Buffer, KernelError, Task};
 use thread_local::ThreadLocal;
 use twox_hash::XxHash3_64;
 
-use super::leftovers::{self, ARE_CLEARED};
-use crate::arena::{self, Arena, region_bit};
+use super::stops;
+use crate::arena::{self, Arena, Seal};
 
 /// A smaller halo is hashed, which costs less than moving it to the arena might.
 const SHARED_HALO_BYTES_MIN: usize = 512;
-/// To hash less than this takes no longer than to clear the stack.
-const UNHASHED_BYTES_MIN: usize = 16 << 10;
-/// In a long job, one task in this many asks whether the signal's handler is still in place, and is
-/// checked in full.
+/// In a long job, one task in this many asks whether the signal's handler is still in place.
 const REVIEW_INTERVAL: u64 = 1021;
 /// Each of a kernel's threads may fault on an input, and again whenever another task closes the view.
 /// Faults beyond this many are no stores, but a jump into the data.
 const FAULTS_MAX: u32 = 100_000;
 
-/// Whether hashes may be skipped. Memory-bound kernels then take 0.6 to 0.8 of the time. It is off by default,
-/// since a few stray writes that hashing catches then pass. Turn it on for a model that has run cleanly without
-/// it (`journal/unhashed-inputs.md`).
-pub static MAY_SKIP: LazyLock<bool> =
-    LazyLock::new(|| std::env::var_os("STENCIL_SKIP_INPUT_HASHES").is_some_and(|it| it == "1"));
+const STRAY_STORE: &str = "it wrote to a field or a tile that is not among its outputs, and is read-only; \
+    use a pointer only in the task that got it, and check the bounds of its loops";
+
 /// The inputs of each thread's task. These locks are the standard library's, which never allocate,
 /// and no thread holds one while it runs a kernel. So the handler may take them.
 static RUNNING: ThreadLocal<CachePadded<Mutex<Vec<Input>>>> = ThreadLocal::new();
@@ -47,8 +40,6 @@ static RUNNING: ThreadLocal<CachePadded<Mutex<Vec<Input>>>> = ThreadLocal::new()
 static VIEW: Mutex<()> = Mutex::new(());
 /// Whether a part of the view may be writable.
 static IS_OPEN: AtomicBool = AtomicBool::new(false);
-/// Whether a task has stored an output's address in a field, where any library may find it.
-static HAS_STORED_ADDRESS: AtomicBool = AtomicBool::new(false);
 /// What handled the signal before.
 static EARLIER: OnceLock<libc::sigaction> = OnceLock::new();
 
@@ -72,7 +63,7 @@ impl Loan {
     /// Runs this thread's task again with writable inputs. An installed library's system call on the
     /// view is refused unseen, but here it changes an input's hash.
     pub fn suspended<T>(run: impl FnOnce() -> T) -> T {
-        hash_inputs();
+        lock(RUNNING.get_or_default()).iter_mut().for_each(Input::note_hash);
         let loan = LOAN.replace(Self::NONE);
         let result = run();
         LOAN.set(loan);
@@ -81,11 +72,12 @@ impl Loan {
 
     /// Where a kernel finds `buffer`, which belongs to the input with this number.
     pub fn addresses(self, number: usize, buffer: &Buffer) -> Range<usize> {
-        leftovers::without_trace(&|| {
-            let distance = if self.covers(number, buffer) { Arena::VIEW_DISTANCE } else { 0 };
-            let Range { start, end } = addresses(buffer);
-            start + distance..end + distance
-        })
+        let Range { start, end } = addresses(buffer);
+        if self.covers(number, buffer) {
+            return start + Arena::VIEW_DISTANCE..end + Arena::VIEW_DISTANCE;
+        }
+        arena::open(buffer);
+        start..end
     }
 
     fn covers(self, number: usize, bytes: &[u8]) -> bool {
@@ -112,9 +104,13 @@ struct Input {
     /// Its place among the task's reads, and then its channels.
     number: usize,
     addresses: Range<usize>,
+    /// The address of its block's seal, if it is sealed.
+    seal: Option<usize>,
     /// The hash of what it held when the task began, once it can be written.
     before: Option<u64>,
     faults: u32,
+    /// Whether a store has met its seal.
+    is_struck: bool,
 }
 
 impl Input {
@@ -127,21 +123,6 @@ impl Input {
     fn note_hash(&mut self) {
         self.before = self.before.or_else(|| Some(self.hash()));
     }
-}
-
-/// Call it before this thread's task runs any code that may have kept a pointer.
-pub fn hash_inputs() {
-    if ARE_CLEARED.replace(false) {
-        lock(RUNNING.get_or_default()).iter_mut().for_each(Input::note_hash);
-    }
-}
-
-/// Whether this thread's task needs so much memory cleared. It may be hashed instead.
-pub fn must_clear(bytes: usize) -> bool {
-    if bytes > leftovers::BLOCK_BYTES_MAX.get() {
-        hash_inputs();
-    }
-    ARE_CLEARED.get()
 }
 
 /// What one kernel's tasks have shown.
@@ -170,7 +151,6 @@ impl Guard {
         struct Listed(&'static Mutex<Vec<Input>>);
         impl Drop for Listed {
             fn drop(&mut self) {
-                ARE_CLEARED.set(false);
                 lock(self.0).clear();
             }
         }
@@ -182,72 +162,56 @@ impl Guard {
         // A library may have installed a handler of its own, which would take a store for a crash.
         if is_reviewed && replace_handler(None).sa_sigaction != on_fault as *const () as usize {
             self.writable.store(u64::MAX, Relaxed);
-        } else if is_reviewed && *MAY_SKIP {
-            leftovers::shrink_stack();
         }
-        let has_address = task.params.iter().any(|it| region_bit(it.f64() as usize) != 0);
-        let is_watching = *MAY_SKIP && !HAS_STORED_ADDRESS.load(Relaxed);
-        self.lend(task, listed.0, is_watching && !is_reviewed && !has_address);
+        self.lend(task, listed.0);
         let outcome = run(task);
-        if is_watching && stores_address(task, is_reviewed) {
-            HAS_STORED_ADDRESS.store(true, Relaxed);
-        }
         let changed = self.take_back(listed.0);
         changed.map_or(outcome, |number| Err(refusal(task, number)))
     }
 
-    /// Lists the task's inputs. If it `may_skip` some, and that costs less, it hashes only those that
-    /// its pointers can reach.
-    fn lend(&self, task: &mut Task<'_>, list: &Mutex<Vec<Input>>, may_skip: bool) {
+    /// Lists the task's inputs, and hashes those that can be written.
+    fn lend(&self, task: &mut Task<'_>, list: &Mutex<Vec<Input>>) {
         let loan = Loan(!self.writable.load(Relaxed));
         LOAN.set(loan);
-        let mut writable_regions = 0;
         for (output, &field) in task.writes.iter_mut().zip(&task.launch.writes) {
             arena::adopt(output, field);
-            writable_regions |= region_bit(output.as_ptr().addr());
         }
         let mut inputs = lock(list);
-        let mut add = |number, bytes: &[u8]| {
-            inputs.push(Input { number, addresses: addresses(bytes), before: None, faults: 0 });
+        let mut add = |number, buffer: &Buffer, window: Range<usize>| {
+            let closes = |it: &&Seal| it.try_close(window.len(), || RUNNING.iter().count());
+            let seal = arena::seal_of(buffer).filter(|_| loan.0 & bit(number) != 0).filter(closes);
+            let seal = seal.map(|it| std::ptr::from_ref(it).expose_provenance());
+            let addresses = addresses(&buffer[window]);
+            let mut input =
+                Input { number, addresses, seal, before: None, faults: 0, is_struck: false };
+            // Whoever opens the view from now on finds this input, and hashes it.
+            if seal.is_none() || IS_OPEN.load(Relaxed) {
+                input.note_hash();
+            }
+            inputs.push(input);
         };
         // Of a tile that runs in bands, a task is given only its own.
         for (number, (stored, &field)) in task.reads.iter().zip(&task.launch.reads).enumerate() {
-            add(number, &stored[task.window(field, stored.len())]);
+            add(number, stored, task.window(field, stored.len()));
         }
         // It sees a tile's halos as margins, and uses up messages.
         for (number, (halos, channel)) in
             (task.reads.len()..).zip(task.halos.iter().zip(&task.launch.halos))
         {
-            if task.schema.fills_margins(*channel) {
+            if task.schema.fills_margins(*channel) || task.launch.receives.contains(&channel.field)
+            {
                 continue;
             }
             for halo in halos {
-                if task.launch.receives.contains(&channel.field) {
-                    writable_regions |= region_bit(halo.data.as_ptr().addr());
-                    continue;
-                }
                 if loan.0 & bit(number) != 0 && halo.data.len() >= SHARED_HALO_BYTES_MIN {
                     _ = arena::share(&halo.data);
                 }
-                add(number, &halo.data);
+                add(number, &halo.data, 0..halo.data.len());
             }
         }
-        let lent_writable = inputs.iter().filter(|it| loan.0 & bit(it.number) == 0);
-        let reach =
-            lent_writable.fold(writable_regions, |all, it| all | region_bit(it.addresses.start));
-        let is_safe = |input: &Input| region_bit(input.addresses.start) & !reach != 0;
-        let safe_bytes: usize =
-            inputs.iter().filter(|it| is_safe(it)).map(|it| it.addresses.len()).sum();
-        // Whoever opens the view from now on finds these inputs, and hashes them.
-        let skips = may_skip
-            && !IS_OPEN.load(Relaxed)
-            && safe_bytes >= UNHASHED_BYTES_MIN.max(leftovers::stack_bytes() / 2);
-        inputs.iter_mut().filter(|it| !skips || !is_safe(it)).for_each(Input::note_hash);
-        ARE_CLEARED.set(skips);
-        leftovers::BLOCK_BYTES_MAX.set(4 * safe_bytes);
     }
 
-    /// Returns whether this task is due for the checks that take too long for every one.
+    /// Returns whether this task is due for a check that takes too long for every one.
     fn count_task(&self) -> bool {
         let tasks = self.tasks.get_or_default();
         tasks.set(tasks.get() + 1);
@@ -259,7 +223,7 @@ impl Guard {
         let (mut changed, mut faulted) = (None, 0);
         for input in lock(list).drain(..) {
             faulted |= if input.faults > 0 { bit(input.number) } else { 0 };
-            if input.before.is_some_and(|before| before != input.hash()) {
+            if input.is_struck || input.before.is_some_and(|before| before != input.hash()) {
                 changed = changed.or(Some(input.number));
             }
         }
@@ -271,27 +235,6 @@ impl Guard {
         }
         changed
     }
-}
-
-/// Whether an output holds an address within one. Unless it `reads_all`, it reads only the types that
-/// are wide enough for an address and are not floats, and messages. There, any in an output's region
-/// counts, since a pointer may be to an array's end, or be shifted to suit its indices.
-fn stores_address(task: &Task<'_>, reads_all: bool) -> bool {
-    let Some(arena) = arena::existing() else { return false };
-    let is_in_output = |word| task.writes.iter().any(|it| addresses(it).contains(&word));
-    let regions = task.writes.iter().fold(0, |all, it| all | region_bit(it.as_ptr().addr()));
-    task.launch.writes.iter().zip(&*task.writes).any(|(&field, output)| {
-        let dtype = task.schema.field(field).layout.dtype();
-        let is_wide = matches!(dtype, None | Some(Dtype::I64 | Dtype::U64));
-        let window = if reads_all || is_wide { task.window(field, output.len()) } else { 0..0 };
-        let is_near = |word| is_wide && region_bit(word) & regions != 0;
-        let is_address = |word| arena.has_address(word) && (is_near(word) || is_in_output(word));
-        // An address may begin at any item.
-        let (bytes, item) = (&output[window], dtype.map_or(size_of::<usize>(), Dtype::bytes));
-        let starts = (0..size_of::<usize>().min(bytes.len())).step_by(item);
-        let mut words = starts.flat_map(|start| bytes[start..].as_chunks().0);
-        words.any(|&it| is_address(usize::from_ne_bytes(it)))
-    })
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -312,7 +255,7 @@ fn refusal(task: &Task<'_>, number: usize) -> KernelError {
     .into()
 }
 
-type Handler = extern "C" fn(c_int, &libc::siginfo_t, *mut c_void);
+type Handler = extern "C" fn(c_int, &libc::siginfo_t, &libc::ucontext_t);
 
 /// Returns how a segmentation fault is handled, and then installs `new`, if there is one.
 fn replace_handler(new: Option<Handler>) -> libc::sigaction {
@@ -326,9 +269,10 @@ fn replace_handler(new: Option<Handler>) -> libc::sigaction {
     }
 }
 
-extern "C" fn on_fault(signal: c_int, info: &libc::siginfo_t, context: *mut c_void) {
+extern "C" fn on_fault(signal: c_int, info: &libc::siginfo_t, context: &libc::ucontext_t) {
     // SAFETY: a positive code means a real fault, which has an address.
-    if info.si_code > 0 && allow_store(unsafe { info.si_addr() }.addr()) {
+    let address = (info.si_code > 0).then(|| unsafe { info.si_addr() }.addr());
+    if address.is_some_and(|it| allow_store(it) || refuse_store(it, context)) {
         return;
     }
     // SAFETY: this is a crash, so it goes to whoever had the signal before, as Linux would call it.
@@ -341,6 +285,31 @@ extern "C" fn on_fault(signal: c_int, info: &libc::siginfo_t, context: *mut c_vo
             earlier => std::mem::transmute::<usize, Handler>(earlier)(signal, info, context),
         }
     }
+}
+
+/// If `address` is in a sealed block, fails this thread's task before the store lands. A thread that a
+/// kernel has started cannot be stopped, so its store fails the task whose input it meets, and proceeds.
+fn refuse_store(address: usize, context: &libc::ucontext_t) -> bool {
+    if !arena::existing().is_some_and(|it| it.has_address(address)) {
+        return false;
+    }
+    let strike = |list: &CachePadded<Mutex<Vec<Input>>>| {
+        let mut inputs = lock(list);
+        let input = inputs.iter_mut().find(|it| it.addresses.contains(&address))?;
+        (input.is_struck, input.faults) = (true, input.faults + 1);
+        // SAFETY: an input is listed only while its task borrows it.
+        input.seal.inspect(|&seal| unsafe { &*(seal as *const Seal) }.open());
+        (input.faults <= FAULTS_MAX).then_some(())
+    };
+    stops::fail_task(|| {
+        RUNNING.get().and_then(strike);
+        // SAFETY: it is a valid mask. A jump out of the handler would leave the signal blocked.
+        unsafe {
+            libc::pthread_sigmask(libc::SIG_SETMASK, &context.uc_sigmask, std::ptr::null_mut())
+        };
+        STRAY_STORE.to_owned()
+    });
+    RUNNING.iter().find_map(strike).is_some()
 }
 
 /// If `address` is in the view of a running task's input, prepares for a store there. Any thread may

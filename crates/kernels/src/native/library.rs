@@ -12,7 +12,7 @@ use stencil_model::{KernelError, Task};
 use thread_local::ThreadLocal;
 
 use super::audit::{self, Auditors, Outputs};
-use super::bundle::{Bundle, imports};
+use super::bundle::Bundle;
 use super::context::Environment;
 use super::first_reads::FirstReads;
 use super::instance::{Function, Image, Instance, Voice};
@@ -20,7 +20,7 @@ use super::setup::{Progress, Setups};
 use super::statics::Statics;
 use super::trial::Trials;
 use super::twin::{self, Check, Verdict};
-use super::{Callable, NativeConfig, guard, leftovers};
+use super::{Callable, NativeConfig};
 use crate::{Role, files};
 
 const NOT_A_SETUP_CALL: &str = "it sets its library's variables, but other copies of the library cannot \
@@ -81,8 +81,6 @@ pub struct Library {
     role: Role,
     /// Whether it has thread-local variables, so that only the thread that loaded an instance can run it.
     pub is_bound_to_threads: bool,
-    /// Whether its tasks could hide a pointer where no snapshot shows it, and nothing clears it.
-    can_hide: bool,
     /// The instance that each thread used last, for ordinary and for muted tasks. Other threads seldom
     /// touch it, so a core's usual task shares no lock or cache line with another core.
     kept: [ThreadLocal<Kept>; 2],
@@ -104,11 +102,9 @@ impl Library {
         // A first load shows where the files are that were too large to ship. A second copies them too.
         loop {
             let image = Image::new(&bundle, environment, role == Role::Serial)?;
-            let can_hide = imports(&bundle.parse()?).iter().any(|it| leftovers::are_kept_by(it));
             let (kept, idle, auditors, trials) = Default::default();
             let is_bound_to_threads = image.has_thread_locals();
-            let library =
-                Self { image, role, is_bound_to_threads, can_hide, kept, idle, auditors, trials };
+            let library = Self { image, role, is_bound_to_threads, kept, idle, auditors, trials };
             let first = library.another(false)?;
             if let Some(drivers) = bundle.platform.take() {
                 library.image.platform().check_against(&drivers)?;
@@ -143,9 +139,6 @@ impl Library {
         let mut pooled = self.take(kernel, task.is_muted)?;
         let has_caught_up = kernel.setups.missed_by(&pooled.progress) == Some(0);
         pooled.check.review(!has_caught_up);
-        if self.can_hide || !matches!(pooled.check, Check::Unchanged(_)) {
-            guard::hash_inputs();
-        }
         kernel.setups.catch_up(&mut pooled.instance, &mut pooled.progress, task)?;
         let has_no_data = task.stored().next().is_none() && task.halos.is_empty();
         // `stencil run --check` compares every task, and so needs no audits.

@@ -16,7 +16,6 @@ mod generators;
 mod guard;
 mod instance;
 mod last_words;
-mod leftovers;
 mod level;
 mod library;
 mod linker;

@@ -1,0 +1,77 @@
+# Sealing a native kernel's inputs
+
+## The problem
+
+Every task's inputs were hashed twice, which made memory-bound kernels take up to twice MPI's time.
+[Our first cure](unhashed-inputs.md) cleared each place where a writable pointer could hide. A tester kept finding more places, so it stayed behind a switch. Its code is in commit 97e08a27.
+Our machines have no protection keys. We wanted a default that needs no list of hiding places.
+
+## What a change of protection costs
+
+In a C prototype, each thread opens four blocks with `mprotect`, computes for 2 to 6 ms, and seals them. All threads begin together, as tiles do. These are microseconds a call, on a busy virtual host.
+
+| Threads | In the call itself | Opening, with the wait for others | Sealing, with the wait |
+|---|---|---|---|
+| 1 | 4 to 13 | | |
+| 8 | 41 to 72 | 275 to 495 | 44 to 153 |
+| 32 | 109 to 211 | 3,300 to 3,900 | 720 to 1,370 |
+
+The ranges cover blocks of 0.6 to 8 MiB, on whole huge pages or not. **The size hardly matters.** We infer that the cost is an interrupt of about 6 µs for each core, sent under one lock. Opening sends them too.
+So a cycle's cost grows with the square of the cores. The quarter-degree ocean would need some 770 calls a step, which is 150 ms under that lock, and its step should take 100.
+
+## The options
+
+| Option | Evidence | Verdict |
+|---|---|---|
+| Open each output only for its task | The table above | Too slow on many cores |
+| The same on whole huge pages | 275 µs to open against 495, on 8 threads. It wastes up to 2 MiB a tile | Too little |
+| A spin lock before the call | 300 µs against 480 on 8 threads, and worse on 32 when its holder lost its CPU | Not built |
+| Dropping the pages' mappings first, so that the interrupts need no lock | The prototype's cycle took half as long. In the worker, `7ms` took 18 to 24 ms against 15 to 16 | Worse |
+| One call for all tiles of a field | Reasoning. Tiles are in different steps, and the worker fills an input's margins just before its task | Not built |
+| A mapping that only the worker writes through | Reasoning. Its addresses would be left on stacks, which is the first design again | Not built |
+| Keeping a hash from one read for the next | Reasoning. It saves a pass only where an input is read again unchanged, and seals remove both there | Not built |
+| Sealing only constants | "Constants" below | A part of the design |
+| **Sealing any block once its hashes have cost as much** | Below | **Chosen** |
+
+## The design
+
+One rule holds: **whenever any address of an input is writable, its task has a hash of it** (`kernels/src/native/guard.rs`).
+
+- A block of eight pages or more has its pages to itself. *Sealing* makes them read-only in the worker's writable mapping, as they already are in [the view](input-guard.md) (`kernels/src/arena/seal.rs`).
+- A mutable borrow of the block opens it. So no part of the worker needs to know of seals, and one that wrote in another way would crash rather than weaken the check.
+- A store to a sealed block fails its task before it lands. A library with state, threads or installed libraries gains as much as any other.
+- A block is sealed when the bytes hashed since its last change reach a price. That is 64 KiB for each core and one more, times the cores that would queue. No clock is read.
+  A block that is read a second time unchanged is taken for a constant, and pays for no queue. Each opening doubles its price, up to the full one.
+- At most 8,192 blocks are sealed, since Linux limits a process's mappings. The rest are hashed.
+
+Own pages waste 2 KiB a block on average, and at most an eighth of it.
+
+## Results
+
+Milliseconds a step on a virtual host of 32 AMD EPYC cores, in three turns. The ocean has all 32, and the C cases eight. One build with switches gave all columns, and every digest agreed.
+Other tenants held up its CPUs for 101, 31 and 10 s in the three turns, so only large differences count. The price of a changing block was half of today's.
+
+| Case | MPI | Hashing all | Sealing constants | Sealing by price | No check |
+|---|---|---|---|---|---|
+| `7ms` | 13.4, 16.7, 14.1 | 30.3, 29.5, 24.1 | 22.8, 18.1, 25.4 | 14.9, 16.0, 15.1 | 14.9, 15.3, 11.7 |
+| `land` | 19.8, 12.7, 10.2 | 16.0, 12.7, 15.0 | 11.0, 14.5, 14.1 | 10.5, 15.3, 14.1 | 11.1, 10.4, 9.9 |
+| `stages` | 125, 146, 131 | 172, 191, 162 | 185, 144, 190 | 201, 163, 200 | 117, 127, 100 |
+| Ocean, 1/2° | | 65, 40, 52 | | 49, 47, 50 | 44, 39, 35 |
+| 1/4° | | 213, 215, 173 | | 199, 195, 141 | 186, 170, 108 |
+
+`stages` made about 1,000 calls a step and gained nothing by them, so we doubled the price.
+In profiles, hashing still took 11% of all cores' time at 1/4°, and 30% in `land`.
+
+## What stands in the way
+
+Tiles that change in every step, and are too small to pay for the interrupts, are still read three times. Only a change of rights that stays on its own core would end that: protection keys, or a process for each core.
+
+## What is still missed
+
+In a library with no twin, three writes through a kept pointer are unseen if their target is not sealed: to another tile, to a field that the task lacks, and one that is undone. 82057b98 missed them always.
+
+## Wrong guesses
+
+- We expected two cheap calls on whole huge pages, and that opening would interrupt nobody.
+- Canaries were planted through a shared borrow, so the first build crashed on any output that had been sealed.
+- Hiding land borrowed a field mutably even to find that it was zero, which would have opened a seal for every band.
