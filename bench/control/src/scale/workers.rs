@@ -172,7 +172,7 @@ impl Workers {
 
     fn on_grant(&mut self, index: usize, grant: Grant) {
         let mut due = 0;
-        for entry in &grant.entries {
+        for entry in grant.entries.iter() {
             if let Order::Instantiate(block) = &entry.order {
                 self.frontier.get_or_insert(block.iteration.0 as f64);
                 due = block.iteration.0 + 1;
@@ -188,7 +188,7 @@ impl Workers {
     fn finish(&mut self, index: usize, grant: Grant, stores: &mut Stores) {
         let bytes = self.state_bytes(index);
         let worker = &mut self.all[index];
-        for entry in &grant.entries {
+        for entry in grant.entries.iter() {
             match &entry.order {
                 Order::Instantiate(_) => worker.busy_us += worker.step_us,
                 Order::Patch(_) => self.are_loads_stale = true,

@@ -5,7 +5,7 @@
 //! confirmation began, and answers afterwards in the same session, held it when it began. It answers only
 //! once it has looked for its files, and reported those that are gone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use stencil_protocol::{ConfirmationId, MachineName, PackId};
 
@@ -56,6 +56,8 @@ impl Inventory {
         let held = packs.map(|pack| self.copies.get(pack).map_or(&[][..], |it| &it.holders));
         let is_asked = |it: &&MachineName| !replaced.contains(it) && !self.drained.contains(it);
         let asked = |all: &[MachineName]| Vec::from_iter(all.iter().filter(is_asked).cloned());
+        // Most packs share their holders with others, and hashing finds those sooner than sorting.
+        let held = HashSet::<_>::from_iter(held);
         let holders = Vec::from_iter(BTreeSet::from_iter(held).into_iter().map(asked));
         let names = BTreeSet::from_iter(holders.iter().flatten()).into_iter();
         let sessions: BTreeMap<_, _> =

@@ -11,7 +11,7 @@ mod spread;
 mod stalls;
 mod verify;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::net::SocketAddr;
 
 use stencil_protocol::node::{FromNode, Hello};
@@ -61,7 +61,8 @@ pub struct Inventory {
     /// For the machines that have lately disconnected: when their grace ends, and when they last did.
     absences: BTreeMap<MachineName, (u64, u64)>,
     departures: Departures,
-    drained: BTreeSet<MachineName>,
+    /// Hashed, since it is asked about each copy of each pack. Nothing depends on its order.
+    drained: HashSet<MachineName>,
     copies: Copies,
     spread: Spread,
     /// What exports and drivers are reading.

@@ -4,7 +4,7 @@
 //! last, so old reports say nothing about them now (`journal/inherited-copies.md`). Copies that are
 //! all found sound after a round of verification began were all sound when it began.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use stencil_model::FieldId;
 use stencil_protocol::node::{StoreOrder, ToNode};
@@ -81,11 +81,13 @@ impl Inventory {
         packs: &[PackId],
     ) -> Vec<(MachineName, ToNode)> {
         let Some(checkpoint) = manifest.pending() else { return Vec::new() };
-        let (mut held, mut requests) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let (mut held, mut requests) = (HashMap::<_, Vec<_>>::new(), Vec::new());
         for &pack in packs {
             self.staying_holders(pack).for_each(|name| held.entry(name).or_default().push(pack));
         }
-        for (name, mut packs) in Vec::from_iter(held.into_iter().map(|it| (it.0.clone(), it.1))) {
+        for (name, mut packs) in
+            BTreeMap::from_iter(held.into_iter().map(|it| (it.0.clone(), it.1)))
+        {
             if self.is_stalled(&name) && !self.is_awaited(&name) {
                 packs.retain(|&pack| self.is_short_without_stalled(pack));
             }

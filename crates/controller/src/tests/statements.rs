@@ -80,7 +80,7 @@ fn no_grant_names_a_value_that_a_worker_was_told_to_forget() {
     for (_, message) in world.sent.iter().filter(|(machine, _)| *machine == 0) {
         let ToWorker::Grant(grant) = message else { continue };
         forgotten = forgotten.max(grant.values_logged.0);
-        for entry in &grant.entries {
+        for entry in grant.entries.iter() {
             if let Order::Instantiate(instance) = &entry.order
                 && let Arg::Value(value) = instance.args[1]
             {

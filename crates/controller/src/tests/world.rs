@@ -196,7 +196,7 @@ impl World {
     /// Has a worker take a message.
     pub fn deliver(&mut self, machine: usize, message: ToWorker) {
         if let ToWorker::Grant(grant) = &message {
-            for entry in &grant.entries {
+            for entry in grant.entries.iter() {
                 if let Order::Checkpoint(write) = &entry.order {
                     self.store(machine, grant.assignment, write);
                 }

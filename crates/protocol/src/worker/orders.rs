@@ -125,7 +125,7 @@ pub struct Grant {
     /// How much of the job was safe when this was sent.
     pub secured: Secured,
     /// In ascending order. Positions that do not concern this worker are left out.
-    pub entries: Vec<Entry>,
+    pub entries: Arc<Vec<Entry>>,
     /// The terms on which its blocks may begin, if the job runs ahead under a cap on lost work.
     pub lease: Option<Lease>,
 }

@@ -176,7 +176,7 @@ impl Harness {
             until,
             values_logged: ValueId(0),
             secured: Default::default(),
-            entries,
+            entries: Arc::new(entries),
         };
         self.workers[worker].engine.on_leader(ToWorker::Grant(grant));
         self.workers[worker].engine.catch_up();

@@ -198,7 +198,7 @@ fn memory_is_prepared_once_when_a_checkpoint_is_due_soon() {
             until: Position(3),
             values_logged: ValueId(0),
             secured: Secured { is_due_soon, ..Secured::default() },
-            entries: Vec::new(),
+            entries: Default::default(),
         }));
         let actions = std::iter::from_fn(|| engine.poll());
         actions.filter(|it| matches!(it, stencil_worker::Action::Prefault(_))).count()

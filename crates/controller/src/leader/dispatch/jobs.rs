@@ -167,7 +167,7 @@ impl Leader {
         led.driver.review_absence(state, job, can_save, may_release, now, out);
         led.memory_admission.review(state, job, &self.registry, now, out);
         if led.ranks.attempt().is_some() {
-            led.ranks.review_relayed(job, now.ms, out);
+            led.ranks.review_relayed(job, self.relay_from, now.ms, out);
             self.review_checkpoints(state, job);
             self.review_recovery(state, job);
             if job.spec.balance {

@@ -3,10 +3,11 @@
 mod testing;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use stencil_checkpoint::Inventory;
 use stencil_model::PartitionId;
-use stencil_protocol::worker::{Grant, Join, Order, Report, Secured, ToWorker};
+use stencil_protocol::worker::{Entry, Grant, Join, Order, Report, Secured, ToWorker};
 use stencil_protocol::{Assignment, Attempt, Position, RankId, encoded_len};
 
 use crate::ConnId;
@@ -19,6 +20,9 @@ const RELAY_RANKS_MIN: usize = 256;
 /// Relayed grants are repeated directly once the next takes this much longer than the last. That
 /// makes good whatever the tree has lost, and shows which ranks are behind.
 const RELAY_PATIENCE_MS: u64 = 1_000;
+
+/// One turn repeats them to so many times the fewest ranks that use the tree.
+const REPEATS_FACTOR: usize = 8;
 
 /// So many ranks are sent their shares in one turn. Each takes the leader about 0.1 ms.
 const JOINS_IN_TURN: usize = 512;
@@ -73,6 +77,8 @@ pub struct Ranks {
     owed: BTreeMap<Position, (Position, usize)>,
     /// Whether some grants have only gone down the tree.
     has_relayed: bool,
+    /// The orders of the relayed batches, by their ends. Their repeats to all ranks share these.
+    relayed: BTreeMap<Position, Arc<Vec<Entry>>>,
     /// How far all ranks have come, since when they have owed more, and how long the last advance took.
     progress: (Position, u64),
     last_wait_ms: u64,
@@ -243,6 +249,8 @@ impl Ranks {
                 (view.granted, view.granted_max) =
                     (Some(batch.until), view.granted_max.max(Some(batch.until)));
             }
+            self.relayed.retain(|&until, _| until > job.run.committed);
+            self.relayed.insert(batch.until, batch.entries_of(root).into());
             self.tell(root, ToWorker::Relay(self.grant(job, root, batch.from, batch)), out);
         }
         can_relay
@@ -259,15 +267,24 @@ impl Ranks {
     }
 
     /// Repeats the relayed grants to all, if they are late.
-    pub fn review_relayed(&mut self, job: &Job, now_ms: u64, out: &mut Output) {
+    pub fn review_relayed(
+        &mut self,
+        job: &Job,
+        relay_from: Option<usize>,
+        now_ms: u64,
+        out: &mut Output,
+    ) {
         let (finished, waited_ms) = (self.finished(), now_ms - self.progress.1);
         if self.progress.0 < finished {
             (self.progress, self.last_wait_ms) = ((finished, now_ms), waited_ms);
         } else if self.owed.is_empty() {
             self.progress.1 = now_ms;
         } else if self.has_relayed && waited_ms > RELAY_PATIENCE_MS + self.last_wait_ms {
-            self.has_relayed = false;
-            job.allocation.iter().for_each(|(id, _)| self.repeat_relayed(job, id, out));
+            let most = REPEATS_FACTOR.saturating_mul(relay_from.unwrap_or(RELAY_RANKS_MIN));
+            let late = self.views.iter().filter(|(_, view)| view.relayed_from.is_some());
+            let late = Vec::from_iter(late.map(|(&id, _)| id).take(most));
+            self.has_relayed = late.len() == most;
+            late.into_iter().for_each(|id| self.repeat_relayed(job, id, out));
         }
     }
 
@@ -398,7 +415,11 @@ impl Ranks {
     fn grant(&self, job: &Job, rank: RankId, from: Position, batch: &Batch) -> Grant {
         let secured =
             Secured { committed: job.run.committed, is_due_soon: self.expects_checkpoint };
-        batch.grant(job.assignment(rank), from, secured, job.lease(batch))
+        let (assignment, lease) = (job.assignment(rank), job.lease(batch));
+        let Batch { until, values_logged, .. } = *batch;
+        let entries =
+            self.relayed.get(&until).cloned().unwrap_or_else(|| batch.entries_of(rank).into());
+        Grant { assignment, from, until, values_logged, secured, entries, lease }
     }
 
     /// Where the packs are is read from the inventory now, since only connected nodes count.

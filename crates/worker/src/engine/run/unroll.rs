@@ -82,7 +82,9 @@ impl Unroller {
     /// Queues the part of `grant` that is new.
     pub fn accept(&mut self, Grant { until, values_logged, entries, .. }: Grant) {
         if until > self.granted {
-            let new = entries.into_iter().filter(|entry| entry.position >= self.granted);
+            let new = Arc::unwrap_or_clone(entries)
+                .into_iter()
+                .filter(|entry| entry.position >= self.granted);
             self.queue.extend(new.map(Queued::Entry));
             self.queue.push_back(Queued::GrantEnd { until, values_logged });
             self.granted = until;

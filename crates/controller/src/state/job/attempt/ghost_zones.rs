@@ -91,7 +91,7 @@ impl Job {
             let changed = arrivals.chain(patch.share.departures.iter().map(|it| it.0));
             let runs = merged(changed.clone().map(|tile| tile.0..tile.0 + 1));
             let near = self.within_reach(changed);
-            for other in self.ranks_in(&near) {
+            for other in distinct(self.owners_in(&near)) {
                 news.entry(other).or_default().extend_from_slice(&runs);
             }
             // A rank that joins with no tiles must still learn the depths.
@@ -116,20 +116,24 @@ impl Job {
         runs.iter().cloned().flatten().map(|tile| self.placement.owner(PartitionId(tile)))
     }
 
-    fn ranks_in(&self, runs: &[Range<u32>]) -> BTreeSet<RankId> {
-        self.owners_in(runs).flatten().collect()
-    }
-
     fn owners_of(&self, runs: Vec<Range<u32>>) -> Order {
         let address = |id| Some((id, self.allocation.get(id)?.info.address));
+        let owners = Vec::from_iter(self.owners_in(&runs));
         Order::GhostZones(Box::new(GhostZones {
             fixed: self.spec.ghost_zones,
             by_kernel: self.ghost_zones.clone(),
-            owners: self.owners_in(&runs).collect(),
-            addresses: self.ranks_in(&runs).into_iter().filter_map(address).collect(),
+            addresses: distinct(owners.iter().copied()).into_iter().filter_map(address).collect(),
+            owners,
             tiles: Some(runs),
         }))
     }
+}
+
+/// Each of these owners once. Neighbouring tiles mostly share one, so most need not be sorted.
+fn distinct(owners: impl Iterator<Item = Option<RankId>>) -> BTreeSet<RankId> {
+    let mut owners = Vec::from_iter(owners.flatten());
+    owners.dedup();
+    owners.into_iter().collect()
 }
 
 /// Runs of ids that include every tile within so many `links` of `tiles`, on any grid with these

@@ -19,8 +19,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stencil_model::{Iteration, Schema, Structure, ValueId};
 use stencil_protocol::client::Fetch;
-use stencil_protocol::worker::{Entry, Grant, Lease, Order, Secured};
-use stencil_protocol::{Assignment, CheckpointId, Epoch, Position, RankId};
+use stencil_protocol::worker::{Entry, Order};
+use stencil_protocol::{CheckpointId, Epoch, Position, RankId};
 use stencil_template::{Cache, CurrentHalos, Template};
 
 pub(crate) use self::saving::HISTORY_BYTES_MAX;
@@ -141,7 +141,7 @@ pub(crate) struct Batch {
     pub private: BTreeMap<RankId, Vec<Entry>>,
     pub joining: Option<Joining>,
     leavers: Vec<RankId>,
-    values_logged: ValueId,
+    pub values_logged: ValueId,
     #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
     leased: Option<Leased>,
 }
@@ -163,28 +163,14 @@ impl Batch {
         (assigned && !self.common.is_empty()) || self.private.contains_key(&id)
     }
 
-    /// One rank's view of it, for a rank whose grants so far end at `from`.
-    pub fn grant(
-        &self,
-        assignment: Assignment,
-        from: Position,
-        secured: Secured,
-        lease: Option<Lease>,
-    ) -> Grant {
+    /// One rank's orders.
+    pub fn entries_of(&self, rank: RankId) -> Vec<Entry> {
         let mut entries = self.common.clone();
-        if let Some(private) = self.private.get(&assignment.rank) {
+        if let Some(private) = self.private.get(&rank) {
             entries.extend_from_slice(private);
             entries.sort_by_key(|entry| entry.position);
         }
-        Grant {
-            assignment,
-            from,
-            until: self.until,
-            values_logged: self.values_logged,
-            secured,
-            entries,
-            lease,
-        }
+        entries
     }
 
     fn push_common(&mut self, epoch: Epoch, order: Order) {
