@@ -46,6 +46,20 @@ One rule holds: **whenever any address of an input is writable, its task has a h
 
 Own pages waste 2 KiB a block on average, and at most an eighth of it.
 
+## A quicker hash for the rest
+
+[We had inferred](unhashed-inputs.md#results) that inputs are hashed as fast as they arrive. That holds only outside the caches. These are GB a second on one core, each the best of ten.
+
+| Bytes | XXH3 | CRC-32 | One round of AES a block | **Two rounds** | Only reading them |
+|---|---|---|---|---|---|
+| 16 KiB | 43 | 47 | 168 | 92 | 214 |
+| 512 KiB | 41 | 54 | 176 | 96 | 169 |
+| 2 MiB | 41 | 50 | 89 | 88 | 91 |
+| 200 MiB | 25 | 20 | 24 | 26 | 25 |
+
+After one round, a change of one byte can be cancelled by a change of four in the next block. So we use two (`kernels/src/native/fingerprint.rs`), and XXH3 on processors with no VAES instructions.
+It reads backwards, so that the kernel and the second hash each begin with what is still in the cache. We did not time that by itself.
+
 ## Results
 
 Milliseconds a step on a virtual host of 32 AMD EPYC cores, in three turns. The ocean has all 32, and the C cases eight. One build with switches gave all columns, and every digest agreed.

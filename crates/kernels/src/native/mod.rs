@@ -11,6 +11,7 @@ mod canaries;
 mod clashes;
 mod context;
 pub(crate) mod elf;
+mod fingerprint;
 mod first_reads;
 mod generators;
 mod guard;
