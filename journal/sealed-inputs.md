@@ -42,8 +42,10 @@ One rule holds: **whenever any address of an input is writable, its task has a h
 - A store to a sealed block fails its task before it lands. A library with state, threads or installed libraries gains as much as any other.
 - A block is sealed when the bytes hashed since its last change reach a price. That is 64 KiB for each core and one more, times the cores that would queue. No clock is read.
   A block that is read a second time unchanged is taken for a constant, and pays for no queue. Each opening doubles its price, up to the full one.
+- A library that calls `mprotect` or `madvise` could undo a seal, so its inputs are always hashed.
 - At most 8,192 blocks are sealed, since Linux limits a process's mappings. The rest are hashed.
 
+The regions of the first design stay. They keep constants off the huge pages of changing fields, and a wild index out of other fields.
 Own pages waste 2 KiB a block on average, and at most an eighth of it.
 
 ## A quicker hash for the rest
@@ -83,6 +85,8 @@ Tiles that change in every step, and are too small to pay for the interrupts, ar
 ## What is still missed
 
 In a library with no twin, three writes through a kept pointer are unseen if their target is not sealed: to another tile, to a field that the task lacks, and one that is undone. 82057b98 missed them always.
+
+A seal does not stop what bypasses this process's page tables, where a hash might have shown it: a device that writes to pages which were pinned earlier, or another process that maps the arena.
 
 ## Wrong guesses
 

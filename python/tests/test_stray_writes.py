@@ -23,6 +23,7 @@ SOURCE = f"""
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <unistd.h>
 #include "stencil.h"
 #define NOINLINE __attribute__((noipa))
@@ -110,6 +111,16 @@ def test_a_copy_out_passes(worker: Worker, library: tuple[str, str]) -> None:
 def test_a_library_with_no_state(worker: Worker, breach: str) -> None:
     with pytest.raises(stencil.JobFailed, match=REFUSAL):
         run(worker, breach)
+
+
+@pytest.mark.parametrize(
+    "breach",
+    ["mprotect(PAGE, 1, PROT_READ | PROT_WRITE); *u += 1000", "madvise(PAGE, 1, MADV_REMOVE)"],
+    ids=["opens", "discards"],
+)
+def test_a_library_that_manages_pages(worker: Worker, breach: str) -> None:
+    with pytest.raises(stencil.JobFailed, match=REFUSAL):
+        run(worker, breach, "#define PAGE ((void *)((long)u & -getpagesize()))")
 
 
 @pytest.mark.parametrize(

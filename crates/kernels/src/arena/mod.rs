@@ -87,11 +87,6 @@ pub fn seal_of(buffer: &Buffer) -> Option<&Seal> {
     buffer.memory::<Block>()?.seal.as_ref()
 }
 
-/// Call it before anything writes to the block of `buffer` without borrowing that mutably.
-pub fn open(buffer: &Buffer) {
-    seal_of(buffer).into_iter().for_each(Seal::open);
-}
-
 /// Sets the access to these addresses of either mapping, and returns whether Linux has agreed.
 fn protect(pages: Range<usize>, access: c_int) -> bool {
     // SAFETY: they stay readable. Rust's code never uses the view, and opens a seal before it writes.
@@ -207,16 +202,12 @@ impl Arena {
     /// Makes the view writable at these addresses of the writable mapping, and a little beyond.
     pub fn open_view(&self, Range { start, end }: Range<usize>) -> bool {
         let pages = start - start % HUGE_PAGE_BYTES..end.next_multiple_of(HUGE_PAGE_BYTES);
-        self.protect_view(pages, PROT_READ | PROT_WRITE)
+        protect(pages.start + ARENA_BYTES..pages.end + ARENA_BYTES, PROT_READ | PROT_WRITE)
     }
 
     /// Makes all of the view read-only again.
     pub fn close_view(&self) -> bool {
-        self.protect_view(self.start..self.start + ARENA_BYTES, PROT_READ)
-    }
-
-    fn protect_view(&self, pages: Range<usize>, access: c_int) -> bool {
-        protect(pages.start + Self::VIEW_DISTANCE..pages.end + Self::VIEW_DISTANCE, access)
+        protect(self.start + ARENA_BYTES..self.start + 2 * ARENA_BYTES, PROT_READ)
     }
 
     /// If the region that is `wanted` is full, the block goes in another.

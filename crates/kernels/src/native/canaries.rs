@@ -21,7 +21,8 @@ fn of(task: &Task<'_>, index: usize) -> impl Iterator<Item = (*mut Canary, Canar
 }
 
 pub fn plant(task: &mut Task<'_>, index: usize) {
-    arena::open(&task.writes[index]);
+    // A mutable borrow opens its seal.
+    _ = task.writes[index].as_mut_ptr();
     // SAFETY: the output's block owns these bytes, which are not among its contents.
     of(task, index).for_each(|(place, canary)| unsafe { place.write_unaligned(canary) });
 }

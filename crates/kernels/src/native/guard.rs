@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use crossbeam_utils::CachePadded;
-use stencil_model::{Buffer, KernelError, Task};
+use stencil_model::{Buffer, Channel, KernelError, Task};
 use thread_local::ThreadLocal;
 
 use super::{fingerprint, stops};
@@ -62,7 +62,6 @@ impl Loan {
     /// Runs this thread's task again with writable inputs. An installed library's system call on the
     /// view is refused unseen, but here it changes an input's hash.
     pub fn suspended<T>(run: impl FnOnce() -> T) -> T {
-        lock(RUNNING.get_or_default()).iter_mut().for_each(Input::note_hash);
         let loan = LOAN.replace(Self::NONE);
         let result = run();
         LOAN.set(loan);
@@ -75,7 +74,11 @@ impl Loan {
         if self.covers(number, buffer) {
             return start + Arena::VIEW_DISTANCE..end + Arena::VIEW_DISTANCE;
         }
-        arena::open(buffer);
+        if let Some(seal) = arena::seal_of(buffer) {
+            let is_within = |it: &&mut Input| (start..end).contains(&it.addresses.start);
+            lock(RUNNING.get_or_default()).iter_mut().filter(is_within).for_each(Input::note_hash);
+            seal.open();
+        }
         start..end
     }
 
@@ -194,13 +197,11 @@ impl Guard {
             add(number, stored, task.window(field, stored.len()));
         }
         // It sees a tile's halos as margins, and uses up messages.
-        for (number, (halos, channel)) in
-            (task.reads.len()..).zip(task.halos.iter().zip(&task.launch.halos))
-        {
-            if task.schema.fills_margins(*channel) || task.launch.receives.contains(&channel.field)
-            {
-                continue;
-            }
+        let is_input = |it: &Channel| {
+            !task.schema.fills_margins(*it) && !task.launch.receives.contains(&it.field)
+        };
+        let channels = (task.reads.len()..).zip(task.halos).zip(&task.launch.halos);
+        for ((number, halos), _) in channels.filter(|it| is_input(it.1)) {
             for halo in halos {
                 if loan.0 & bit(number) != 0 && halo.data.len() >= SHARED_HALO_BYTES_MIN {
                     _ = arena::share(&halo.data);

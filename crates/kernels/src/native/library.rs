@@ -77,7 +77,7 @@ type Kept = CachePadded<Mutex<Option<Box<Pooled>>>>;
 
 /// A shipped library, as one process runs it for one job.
 pub struct Library {
-    image: Image,
+    pub image: Image,
     role: Role,
     /// Whether it has thread-local variables, so that only the thread that loaded an instance can run it.
     pub is_bound_to_threads: bool,
