@@ -1,6 +1,6 @@
 //! Predicts a rank's time for an iteration from the partitions that it would hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_model::Structure;
 use stencil_placement::{Capacity, Footprint, Ranks, neighbours};
@@ -41,8 +41,7 @@ pub(crate) struct Sample {
     /// The ranks that may be given partitions, and every rank's account of those that it holds.
     pub ranks: Ranks,
     pub answers: BTreeMap<RankId, Loads>,
-    /// For each of those ranks, the share of its cores that may be used, and its sickness.
-    pub usable: Vec<f64>,
+    /// The sickness of each of those ranks.
     pub sickness: Vec<f64>,
     /// An answer covers only the last few iterations, so it decides only how a rank's load divides
     /// among its partitions. The load itself is taken from this.
@@ -59,7 +58,8 @@ pub(crate) struct Model {
     /// Each rank's are together, the costliest first.
     pub tiles: Vec<Tile>,
     slowness: Vec<f64>,
-    usable: Vec<f64>,
+    /// The ranks that are to have no partitions.
+    pub unused: BTreeSet<RankId>,
     /// The least time that any placement allows, if links cost nothing.
     pub ideal_ms: f64,
     /// The time that a partition waits for remote halos in an iteration.
@@ -85,7 +85,8 @@ pub(crate) struct Load {
 impl Model {
     /// Partitions that the driver has removed since the sample, or added, are left out.
     pub fn new(
-        Sample { ranks, answers, usable, window, round_trip_ms, .. }: &Sample,
+        Sample { ranks, answers, window, round_trip_ms, .. }: &Sample,
+        unused: &BTreeSet<RankId>,
         structure: &Structure,
     ) -> Self {
         let (mut tiles, mut indices) = (Vec::new(), BTreeMap::new());
@@ -127,7 +128,7 @@ impl Model {
             machines,
             ranks: ranks.clone().into_iter().collect(),
             slowness: speed::slowness(&tiles, ranks.len()),
-            usable: usable.clone(),
+            unused: unused.clone(),
             tiles,
             ideal_ms: 0.0,
             latency_ms: exchanges * round_trip_ms,
@@ -260,7 +261,8 @@ impl Model {
     }
 
     fn cores(&self, rank: usize) -> f64 {
-        self.ranks[rank].1.weight() as f64 * self.usable[rank]
+        let (id, capacity) = self.ranks[rank];
+        capacity.weight() as f64 * f64::from(!self.unused.contains(&id))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Makes plans from a sample, and puts them in order of preference. [`Kind`] lists them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
@@ -9,6 +9,7 @@ use stencil_placement::{
     Move, Rearrangement, SCATTER_PARTITIONS_MIN, SCATTER_ROUND_TRIP_US_MAX, lay_out,
     lay_out_by_cost,
 };
+use stencil_protocol::RankId;
 
 use crate::model::{Model, Sample};
 use crate::refine::Draft;
@@ -26,12 +27,19 @@ const LARGE_RANKS: usize = 32;
 /// A large job is placed afresh only if refining it would move this share of its partitions.
 const AFRESH_MOVES_MIN: f64 = 0.05;
 
+/// Whether a network with this round trip counts as quick.
+pub(crate) fn is_quick(round_trip_ms: f64) -> bool {
+    round_trip_ms * 1e3 <= f64::from(SCATTER_ROUND_TRIP_US_MAX)
+}
+
 /// Work that takes time in proportion to a job's partitions, and so must not be done in the leader's
 /// turn. [`Planner::run`] may be called on any thread. Its balancer finds the result by itself.
 #[derive(Clone, Debug)]
 pub struct Planner {
     pub(crate) structure: Arc<Structure>,
     pub(crate) sample: Sample,
+    /// The ranks that have no work, and those of a new choice if there is one. Its plans come first.
+    pub(crate) unused: Vec<BTreeSet<RankId>>,
     pub(crate) is_scattered: bool,
     /// Whether a compact job may be scattered, or a scattered one made compact.
     pub(crate) may_change_style: bool,
@@ -110,15 +118,19 @@ pub(crate) struct Plan {
     pub received_bytes: f64,
     /// See [`Model::waits_for_slow_tasks`].
     pub shortens_waits: bool,
+    /// Whether it is for a new choice of ranks.
+    pub follows_choice: bool,
+    /// Whether some rank seems far slower than most.
+    pub has_stragglers: bool,
 }
 
 impl Planner {
     /// Makes the plans, and passes them to the balancer, if that still wants them.
     pub fn run(self) {
-        let model = Model::new(&self.sample, &self.structure);
-        self.results
-            .send(if model.tiles.is_empty() { Vec::new() } else { self.plans(&model) })
-            .ok();
+        let models =
+            self.unused.iter().rev().map(|it| Model::new(&self.sample, it, &self.structure));
+        let plans = models.filter(|it| !it.tiles.is_empty()).flat_map(|it| self.plans(&it));
+        self.results.send(plans.collect()).ok();
     }
 
     /// The plans in order of preference. The one that only refines comes last, as a fallback.
@@ -164,7 +176,7 @@ impl Planner {
         // nothing by scattering, so there it is a hedge.
         let window = &self.sample.window;
         let is_far_off = window.peak_ms() > SPREAD_EVEN_MAX * window.mean_load_ms();
-        let is_quick = self.sample.round_trip_ms * 1e3 <= f64::from(SCATTER_ROUND_TRIP_US_MAX);
+        let is_quick = is_quick(self.sample.round_trip_ms);
         let may_move =
             if is_large { self.is_patched && is_far_off } else { self.is_patched || is_quick };
         let may_lose = self.is_scattered || may_move;
@@ -243,6 +255,8 @@ impl Planner {
             transfer_bytes,
             received_bytes: most(1),
             shortens_waits,
+            follows_choice: model.unused != self.unused[0],
+            has_stragglers: !model.stragglers(None).is_empty(),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Decides when to take a sample, and whether a plan is worth the time that its moves take.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Weak};
 
@@ -50,7 +50,7 @@ const STRAGGLER_LASTS_MS: f64 = 10e3;
 /// A machine is expected to stay sick or well for at least this long.
 const SICKNESS_LASTS_MS: f64 = 30e3;
 /// What a pause gains is expected to last at least this long. The first choice finds the machines that
-/// are sick for a whole run, so a new start gains for longer.
+/// are sick for a whole run, so a new start for it gains for longer.
 const PAUSE_LASTS_MS: f64 = 60e3;
 const RESTART_LASTS_MS: f64 = 120e3;
 /// The choice of ranks is reviewed at the first interval under a new placement and in a pause, and
@@ -58,11 +58,10 @@ const RESTART_LASTS_MS: f64 = 120e3;
 const SELECTION_INTERVAL_MS: [f64; 2] = [2e3, 10e3];
 /// It needs this much time under the present placement, and goes by the second once it has that.
 const SELECTION_WINDOW_MS: [f64; 2] = [1.5e3, 20e3];
-/// A job is placed afresh for its sick machines only while it has had fewer patches than this.
-const RESTARTS_MAX: usize = 3;
-/// A rank that was left without work returns with this share of its cores. That tests it under load,
-/// and shortens the transfer.
-const RETURNING_SHARE: f64 = 0.5;
+/// Fresh memory makes some machines slow in a job's first seconds, and sickness takes seconds to show.
+/// So a restart for either is put off. The job is measured afresh after the first of these times, and
+/// judged after the second. Each patch so far adds as much again to both.
+const PUT_OFF_MS: [f64; 2] = [1.5e3, 4.5e3];
 
 /// What the balancer wants done.
 #[derive(Debug)]
@@ -126,6 +125,8 @@ struct Placed {
     since_ms: f64,
     /// When the choice of ranks was last reviewed, and whether the job was paused.
     reviewed: (f64, bool),
+    /// If a restart has been put off for lack of evidence, the two moments of [`PUT_OFF_MS`].
+    put_off: Option<[f64; 2]>,
     /// What to do when the pause ends.
     for_pause: Option<Verdict>,
     history: History,
@@ -256,7 +257,8 @@ impl Balancer {
         let (reviewed_ms, was_paused) = self.placed.reviewed;
         let [least_ms, most_ms] = SELECTION_INTERVAL_MS;
         let quiet_ms = if now.is_paused { 0.0 } else { (reviewed_ms - self.placed.since_ms) / 4.0 };
-        let due_ms = reviewed_ms + quiet_ms.clamp(least_ms, most_ms);
+        let put_off_ms = self.placed.put_off.map(|it| it[1]).filter(|&it| it > reviewed_ms);
+        let due_ms = put_off_ms.unwrap_or(reviewed_ms + quiet_ms.clamp(least_ms, most_ms));
         let is_due = now.time_ms >= due_ms || now.is_paused != was_paused;
         if !is_due || !self.is_idle() {
             return None;
@@ -265,10 +267,11 @@ impl Balancer {
         self.placed.reviewed = (now.time_ms, now.is_paused);
         let span = Some(span).filter(|it| it.recent.wall_ms > SELECTION_WINDOW_MS[0])?;
         let choice = self.selection.review(&span, now);
-        // Only a choice can change during a pause.
-        let is_stale = |it: &mut Verdict| !now.is_paused || it.choice.is_some() && choice.is_none();
-        let is_new = self.placed.for_pause.take_if(is_stale).is_some() || !was_paused;
-        (choice.is_some() || now.is_paused && is_new && span.excess > EVEN_PEAK - 1.0)
+        self.placed
+            .for_pause
+            .take_if(|it| !now.is_paused || it.choice.is_some() && choice.is_none());
+        let is_cheap = now.is_paused || put_off_ms.is_some();
+        (choice.is_some() || is_cheap && span.excess > EVEN_PEAK - 1.0)
             .then(|| self.inquire(span, Cause::Selection, choice, now))
     }
 
@@ -293,6 +296,10 @@ impl Balancer {
         self.placed.windows += 1;
         self.placed.is_settled = is_even || self.placed.windows > YOUNG_WINDOWS;
         self.transfers.on_window(window);
+        if self.placed.put_off.is_some_and(|it| now.time_ms - window.wall_ms < it[0]) {
+            self.placed.history = History::default();
+            return None;
+        }
         let spans = self.placed.history.add(window);
         let lopsided = self.placed.history.add_lopsided(window);
         if let Some(everything) = spans.last().filter(|span| span.is_everything && !now.is_paused) {
@@ -303,6 +310,9 @@ impl Balancer {
             if let Some(undoing) = retreat.or_else(|| self.judge(everything, now)) {
                 return Some(undoing);
             }
+        }
+        if self.placed.put_off.is_some_and(|it| self.placed.reviewed.0 < it[1]) {
+            return None;
         }
         // The longest span is the least noisy.
         let proven = spans.into_iter().rev().filter(|span| self.is_proven(span, now));
@@ -384,19 +394,18 @@ impl Balancer {
             return None;
         }
         let uses_emptied = span.whole.wall_ms > EMPTY_RANK_PROOF_MS;
-        let (was_idle, has_work) =
-            (&self.selection.idle, |it| !now.placement.partitions(it).is_empty());
-        let usable = |rank| match rank {
-            _ if choice.as_ref().map_or(was_idle, |it| &it.idle).contains(&rank) => 0.0,
-            _ if was_idle.contains(&rank) => RETURNING_SHARE,
-            _ => f64::from(uses_emptied || !now.placement.is_emptied(rank)),
+        let is_unused = |it: &RankId| {
+            self.selection.idle.contains(it) || !uses_emptied && now.placement.is_emptied(*it)
         };
-        let ranks = now.placement.ranks().filter(|&rank| has_work(rank) || usable(rank) > 0.0);
+        let mut unused = vec![BTreeSet::from_iter(now.placement.ranks().filter(is_unused))];
+        unused.extend(choice.as_ref().map(|it| &(&unused[0] - &self.selection.idle) | &it.idle));
+        let is_named = |it: &RankId| {
+            !now.placement.partitions(*it).is_empty() || unused.iter().any(|set| !set.contains(it))
+        };
+        let ranks = now.placement.ranks().filter(is_named);
         let ranks = Ranks::from_iter(ranks.map(|rank| (rank, now.placement.capacity(rank))));
-        let usable = ranks.keys().copied().map(usable).collect();
         let sickness = ranks.keys().copied().map(now.sickness).collect();
         let (is_for_selection, round_trip_ms) = (*cause == Cause::Selection, now.round_trip_ms);
-        let restarts_max = if is_for_selection { RESTARTS_MAX } else { 1 };
         let (answers, window) = (std::mem::take(answers), span.recent.clone());
         let (results, receiver) = mpsc::channel();
         *plans = Some(receiver);
@@ -404,12 +413,13 @@ impl Balancer {
         self.planner = Arc::downgrade(&alive);
         Some(Advice::Plan(Planner {
             structure: now.structure.clone(),
-            sample: Sample { ranks, answers, usable, sickness, window, round_trip_ms },
+            sample: Sample { ranks, answers, sickness, window, round_trip_ms },
+            unused,
             is_scattered: now.placement.is_scattered(),
             may_change_style: now.is_style_free && !self.has_scattered,
             is_sudden: self.placed.history.has_turned_lopsided(self.placed.windows),
             is_patched: self.evened_ranks == Some(membership(now)),
-            may_start_again: self.patches < restarts_max && now.age_ms.is_some(),
+            may_start_again: (is_for_selection || self.patches == 0) && now.age_ms.is_some(),
             is_for_selection,
             results,
             _alive: alive,
@@ -421,10 +431,14 @@ impl Balancer {
         let plans = self.placed.inquiry.as_ref()?.plans.as_ref()?.try_recv().ok()?;
         let inquiry = self.placed.inquiry.take()?;
         self.placed.for_pause = None;
-        let ((gain, stall), plan) = plans
-            .into_iter()
-            .find_map(|plan| Some((self.appraise(&plan, &inquiry, now)?, plan)))?;
-        let verdict = Verdict { plan, gain, stall, span: inquiry.span, choice: inquiry.choice };
+        let verdict = plans.into_iter().find_map(|it| self.appraise(it, &inquiry, now))?;
+        let is_doubtful = verdict.plan.has_stragglers || self.selection.is_needed();
+        if verdict.stall.restarts && (is_doubtful || self.placed.put_off.is_some()) {
+            let put_off = PUT_OFF_MS.map(|it| now.time_ms + it * (1 + self.patches) as f64);
+            if now.time_ms < self.placed.put_off.get_or_insert(put_off)[1] {
+                return None;
+            }
+        }
         if now.is_paused {
             self.placed.for_pause = Some(verdict);
             return None;
@@ -468,15 +482,14 @@ impl Balancer {
         Advice::Rearrange { plan: patch, restarts: stall.restarts, reason }
     }
 
-    /// The share of each iteration that `plan` should save, and its stall, if it is worth making.
-    fn appraise(&self, plan: &Plan, inquiry: &Inquiry, now: &Situation) -> Option<(f64, Stall)> {
-        let (Inquiry { span, cause, choice, .. }, window) = (inquiry, &inquiry.span.recent);
+    /// The verdict on `plan`, if it is worth making.
+    fn appraise(&self, plan: Plan, inquiry: &Inquiry, now: &Situation) -> Option<Verdict> {
+        let (&Inquiry { ref span, cause, .. }, window) = (inquiry, &inquiry.span.recent);
+        let choice = inquiry.choice.clone().filter(|_| plan.follows_choice);
         // While loads waver, some rank will still be slow at each moment, unless scattering ends that.
         let noise = if plan.kind == Kind::Scatter { 0.0 } else { span.noise };
-        let gain = match choice {
-            Some(it) => {
-                (window.iteration_ms() - it.forecast_ms.max(plan.after_ms)) / window.period_ms()
-            }
+        let gain = match &choice {
+            Some(it) => span.gain_with(it.own_ms, plan.after_ms, it.waits),
             None => {
                 let before_ms =
                     if plan.shortens_waits { window.iteration_ms() } else { plan.before_ms };
@@ -485,8 +498,9 @@ impl Balancer {
         };
         let bytes = if now.is_paused { plan.received_bytes } else { plan.transfer_bytes };
         let stall = match (plan.kind, self.transfers.stall(bytes, window, now)) {
-            (Kind::Afresh, _) if *cause != Cause::Selection => Stall::of_restart(window, now)?,
-            (Kind::Afresh, stall) => Some(stall).filter(|it| it.restarts)?,
+            // A job with little state moves that instead, to leave its sick machines.
+            (Kind::Afresh, stall) if cause == Cause::Selection && stall.is_brief() => return None,
+            (Kind::Afresh, _) => Stall::of_restart(window, now)?,
             (_, stall) => stall,
         };
         let lasts_ms = match cause {
@@ -495,15 +509,20 @@ impl Balancer {
                 self.lasts_ms(span).max(STRAGGLER_LASTS_MS)
             }
             Cause::Lopsided => return None,
-            Cause::Selection if stall.restarts => RESTART_LASTS_MS,
+            Cause::Selection if stall.restarts && self.selection.idle.is_empty() => {
+                RESTART_LASTS_MS
+            }
+            Cause::Selection if choice.is_none() && !now.is_paused && !stall.restarts => {
+                return None;
+            }
             Cause::Selection => PAUSE_LASTS_MS.max(now.time_ms - self.placed.since_ms),
         };
         let pays = self.pays(gain, stall, lasts_ms, span, now);
-        if let Some(Choice { idle, forecast_ms, .. }) = choice {
-            let times_ms = [window.iteration_ms(), *forecast_ms, plan.after_ms, stall.ms];
-            tracing::info!(?idle, ?times_ms, pays, "balancing: a choice");
+        if cause == Cause::Selection {
+            let loads_ms = [window.iteration_ms(), window.peak_ms(), plan.after_ms];
+            tracing::info!(?loads_ms, gain, stall.ms, pays, ?choice, "balancing: a plan");
         }
-        pays.then_some((gain, stall))
+        pays.then(|| Verdict { plan, gain, stall, span: span.clone(), choice })
     }
 
     /// For how long the imbalance of `span` is expected to last.
@@ -519,8 +538,7 @@ impl Balancer {
         let left_ms = now.iterations_left.map(|left| left as f64 * span.recent.period_ms());
         // Sickness passes, and the next pause would make the same moves for less.
         let sickness_ms = SICKNESS_LASTS_MS.max(now.time_ms - self.placed.since_ms);
-        let sickness_ms =
-            (self.selection.has_sick || !self.selection.idle.is_empty()).then_some(sickness_ms);
+        let sickness_ms = self.selection.is_needed().then_some(sickness_ms);
         let pause_ms = self
             .pause_gap_ms
             .zip(self.paused_ms)
@@ -530,8 +548,9 @@ impl Balancer {
             .flatten()
             .filter(|_| !now.is_paused && !stall.restarts);
         let saved_ms = gain * limits.chain(left_ms).fold(lasts_ms, f64::min);
-        gain > GAIN_MIN.max(self.harm / 2.0) + self.placed.history.wander
-            && saved_ms > PAYBACK * stall.ms
+        // A plan for a pause rests on a long window, in which the wander has averaged out.
+        let wander = if now.is_paused { 0.0 } else { self.placed.history.wander };
+        gain > GAIN_MIN.max(self.harm / 2.0) + wander && saved_ms > PAYBACK * stall.ms
     }
 }
 

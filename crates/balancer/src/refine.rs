@@ -36,6 +36,8 @@ const SCORINGS_MAX: usize = 1 << 23;
 /// its part of those that must move.
 const RATION_SHARE: f64 = 0.35;
 const RATION_SLACK: f64 = 1.3;
+/// This many bytes take too little time to be worth rationing.
+const RATION_BYTES_MIN: f64 = 100e6;
 /// A job that waits gains more from whole regions than from even loads. So when ranks are emptied, the
 /// others may stay above the ideal time by this times the share of its time that it waits.
 const EMPTYING_SLACK: f64 = 0.4;
@@ -65,6 +67,9 @@ pub(crate) struct Draft<'a> {
     rations: Vec<f64>,
     /// A further share by which a rank may stay above the ideal time.
     slack: f64,
+    /// Whether a rank counts as the busiest while it lacks the memory for its tiles. That is so in any
+    /// placement but the present one.
+    sheds_bytes: bool,
     /// What is left of [`SCORINGS_MAX`].
     scorings_left: usize,
 }
@@ -85,6 +90,7 @@ impl<'a> Draft<'a> {
             let cut_links = model.tiles[tile].links.iter().map(cut).sum();
             model.add(&mut loads[rank], rank, tile, cut_links, 1.0);
         }
+        let sheds_bytes = !model.tiles.iter().map(|it| &it.home).eq(&owners);
         let (times_ms, rations) = (vec![0.0; loads.len()], vec![f64::MAX; loads.len()]);
         let (shares, scorings_left) = (Shares::new(model, owners), SCORINGS_MAX);
         let (by_time, by_room) = Default::default();
@@ -98,6 +104,7 @@ impl<'a> Draft<'a> {
             by_room,
             rations,
             slack: 0.0,
+            sheds_bytes,
             scorings_left,
         };
         draft.ranks().for_each(|rank| draft.retime(rank));
@@ -112,8 +119,9 @@ impl<'a> Draft<'a> {
         let each = |ranks: &[usize]| {
             ranks.iter().map(|&it| self.loads[it].bytes).sum::<f64>() / used.len() as f64
         };
-        let ration = (RATION_SHARE * each(&used)).max(RATION_SLACK * each(&emptied)).max(1.0);
-        self.slack = if emptied.is_empty() { 0.0 } else { EMPTYING_SLACK * waiting };
+        let ration =
+            (RATION_SHARE * each(&used)).max(RATION_SLACK * each(&emptied)).max(RATION_BYTES_MIN);
+        self.slack = if each(&emptied) > 0.0 { EMPTYING_SLACK * waiting } else { 0.0 };
         used.iter().for_each(|&rank| self.rations[rank] = self.loads[rank].bytes + ration);
         self
     }
@@ -204,7 +212,9 @@ impl<'a> Draft<'a> {
     }
 
     fn time_for(&self, rank: usize, load: &Load) -> f64 {
+        let is_overfull = self.sheds_bytes && !self.model.fits(rank, load);
         self.model.time_ms(rank, load, self.aim.caution)
+            + if is_overfull { load.bytes } else { 0.0 }
     }
 
     fn busiest(&self) -> usize {

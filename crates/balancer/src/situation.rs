@@ -13,6 +13,8 @@ pub struct Situation<'a> {
     pub time_ms: f64,
     /// The job's partitions and links.
     pub structure: &'a Arc<Structure>,
+    /// What its ranks have reported that they hold.
+    pub state_bytes: u64,
     /// Where the partitions are, once every logged patch has taken effect.
     pub placement: &'a Placement,
     /// The iteration in which the last move takes effect, or in which the attempt began.

@@ -3,19 +3,21 @@
 use stencil_protocol::ASSUMED_BYTES_PER_MS;
 
 use crate::Situation;
+use crate::plan::is_quick;
 use crate::window::Window;
 
 /// The rate at which a machine is assumed to send or receive partitions. Unlike a checkpoint, a
 /// transfer has the network and the cores to itself.
-const ASSUMED_TRANSFER_BYTES_PER_MS: f64 = 2.0 * ASSUMED_BYTES_PER_MS as f64;
+pub(crate) const ASSUMED_TRANSFER_BYTES_PER_MS: f64 = 2.0 * ASSUMED_BYTES_PER_MS as f64;
 /// That assumption counts for as much as one measured transfer of this size.
 const ASSUMPTION_BYTES: f64 = 32e6;
 /// A stall beyond what this rate explains is put down to something else, such as a pause of the driver.
 const TRANSFER_BYTES_PER_MS_MIN: f64 = 10e3;
 /// A job starts again to avoid a transfer that would take at least this long,
 const RESTART_TRANSFER_MS_MIN: f64 = 750.0;
-/// and this many times as long as it has run.
-const RESTART_ADVANTAGE_MIN: f64 = 1.5;
+/// and this many times as long as it has run. The second is for a slow network, where transfers have
+/// taken twice their forecast. A job's second start is also quicker than its first.
+const RESTART_ADVANTAGE_MIN: [f64; 2] = [1.5, 0.6];
 
 /// How a patch is carried out, and the time that is lost to it.
 #[derive(Clone, Copy)]
@@ -28,6 +30,11 @@ pub(crate) struct Stall {
 }
 
 impl Stall {
+    /// Whether it is a transfer too short to start again for.
+    pub fn is_brief(self) -> bool {
+        !self.restarts && self.ms <= RESTART_TRANSFER_MS_MIN
+    }
+
     /// Starting again, if the job can. That loses the time that it takes to get as far again, which is
     /// more than the job has run if its iterations have slowed, as they do on a slow network.
     pub fn of_restart(recent: &Window, now: &Situation) -> Option<Self> {
@@ -66,13 +73,10 @@ impl Transfers {
         // Partitions must first come to the same place, as they already have in a pause.
         let ms =
             bytes * ms_per_byte + if now.is_paused { 0.0 } else { recent.iteration_ms() / 2.0 };
-        let is_quicker =
-            |it: &Stall| ms > RESTART_TRANSFER_MS_MIN.max(RESTART_ADVANTAGE_MIN * it.ms);
-        Stall::of_restart(recent, now).filter(is_quicker).unwrap_or(Stall {
-            ms,
-            bytes,
-            restarts: false,
-        })
+        let advantage = RESTART_ADVANTAGE_MIN[usize::from(!is_quick(now.round_trip_ms))];
+        let is_quicker = |it: &Stall| ms > RESTART_TRANSFER_MS_MIN.max(advantage * it.ms);
+        let restart = Stall::of_restart(recent, now).filter(is_quicker);
+        restart.unwrap_or(Stall { ms, bytes, restarts: false })
     }
 
     /// Begins to time a patch that has just been advised, unless it reads from the stores.

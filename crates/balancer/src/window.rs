@@ -87,6 +87,7 @@ impl Window {
 }
 
 /// A stretch of time that has just ended, and the imbalance that lasted through all of it.
+#[derive(Clone)]
 pub(crate) struct Span {
     pub whole: Window,
     /// The best guide to what comes next: its second half, or all of it if `is_everything`.
@@ -127,10 +128,20 @@ impl Span {
     /// Computing and waiting for halos overlap in part, so an iteration is modelled as the 3-norm
     /// of the two. A job that mostly waits therefore gains little from balance.
     pub fn gain(&self, before_ms: f64, after_ms: f64) -> f64 {
+        self.gain_with(before_ms, after_ms, 1.0)
+    }
+
+    /// The same if the wait also changes, by the factor `waits`.
+    pub fn gain_with(&self, before_ms: f64, after_ms: f64, waits: f64) -> f64 {
         let iteration_ms = self.recent.iteration_ms();
-        let busy = (before_ms / iteration_ms).min(1.0).powi(3);
-        let left = (1.0 - busy + busy * (after_ms / before_ms).powi(3)).cbrt();
-        (1.0 - left) * (iteration_ms / self.recent.period_ms()).min(1.0)
+        let load_ms = after_ms * (iteration_ms / before_ms).min(1.0);
+        let left_ms = (load_ms.powi(3) + (waits * self.wait_ms(before_ms)).powi(3)).cbrt();
+        (iteration_ms - left_ms) / iteration_ms.max(self.recent.period_ms())
+    }
+
+    /// The wait that makes up an iteration, together with this load.
+    pub fn wait_ms(&self, load_ms: f64) -> f64 {
+        (self.recent.iteration_ms().powi(3) - load_ms.powi(3)).max(0.0).cbrt()
     }
 }
 

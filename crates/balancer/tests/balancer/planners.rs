@@ -57,6 +57,7 @@ impl Ring {
         self.balancer.poll(&Situation {
             time_ms: (self.iterations * self.load_us(RankId(0))) as f64 / 1e3,
             structure: &self.structure,
+            state_bytes: 0,
             placement: &self.placement,
             committed: Position(self.iterations),
             placed_at: 0,

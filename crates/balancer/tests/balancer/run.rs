@@ -65,6 +65,13 @@ pub struct Run {
     pub is_balanced: bool,
     /// Whether the balancer is told how sick the machines are.
     pub knows_sickness: bool,
+    /// For each worker, the sickness that it has shown in each second from the third, and the weight of that.
+    shown: Vec<Vec<(f64, f64)>>,
+    estimates: Vec<f64>,
+    /// The iterations and the declared task time that the last pause saved.
+    saved: Option<(u64, f64)>,
+    /// When the present attempt began.
+    began_ms: f64,
     /// When the job pauses next, or has paused.
     pause_ms: f64,
     /// When the last commit was made, and for how long the workers have stood in a pause since.
@@ -78,6 +85,8 @@ pub struct Run {
     pub patches: Vec<(f64, usize, String)>,
     /// How many of them started the job again.
     pub restarts: usize,
+    /// The iterations that were committed soon after the ones before, and the time that they took.
+    pub stepping: (u64, f64),
     /// How many partitions' costs have been sent to the leader.
     pub surveyed: usize,
     /// The world's, in the form that the balancer can keep.
@@ -137,6 +146,10 @@ impl Run {
             is_balanced: true,
             knows_sickness: true,
             pause_ms: if world.pause_s > 0.0 { 60e3 } else { f64::MAX },
+            shown: vec![Vec::new(); world.workers as usize],
+            estimates: vec![0.0; world.workers as usize],
+            saved: None,
+            began_ms: 0.0,
             is_from_stores: false,
             committed_ms: 0.0,
             ungranted_ms: 0.0,
@@ -145,6 +158,7 @@ impl Run {
             patches: Vec::new(),
             restarts: 0,
             surveyed: 0,
+            stepping: (0, 0.0),
             patched: 0,
             grant: world.grants[0],
             granted: world.grants_ahead * world.grants[0],
@@ -256,6 +270,7 @@ impl Run {
         if partition.is_taken
             || partition.halos[step as usize % 2] < partition.neighbours.len()
             || iteration >= self.granted
+            || iteration - self.steps_over / STAGES as u64 >= self.world.lag
             || (self.world.has_barriers && step > self.steps_over)
         {
             return;
@@ -363,7 +378,8 @@ impl Run {
                 self.grant = self.world.grants[usize::from(!is_short)];
                 self.extend_grants();
             }
-            if ends_grant || self.world.has_barriers {
+            let ends_lag = self.world.lag < u64::MAX && step.is_multiple_of(STAGES as u64);
+            if ends_grant || ends_lag || self.world.has_barriers {
                 self.offer_all();
             }
         }
@@ -406,16 +422,30 @@ impl Run {
             };
             self.balancer.on_report(&report, Position(self.committed));
         }
+        let took_ms = self.now_ms - self.committed_ms;
+        if took_ms < self.world.pause_s * 1e3 / 5.0 && self.committed > self.patched {
+            self.stepping = (self.stepping.0 + until - self.committed, self.stepping.1 + took_ms);
+        }
         (self.committed, self.committed_ms, self.ungranted_ms) = (until, self.now_ms, 0.0);
     }
 
     fn on_tick(&mut self) {
         self.at(self.now_ms + TICK_MS, Event::Tick);
-        let ends_pause = self.now_ms - self.world.pause_s * 1e3 >= self.pause_ms;
+        if self.now_ms / 1e3 >= (3 + self.shown[0].len()) as f64 {
+            self.estimate_sickness();
+        }
+        if self.now_ms / 1e3 >= self.world.loss_s && self.now_ms < self.pause_ms {
+            return self.lose_a_worker();
+        }
+        // An owner sends its state once, and the mean machine sends two shares.
+        let ends_pause = self.now_ms >= self.pause_ms
+            && self.now_ms - self.pause_ms
+                >= self.world.pause_s * 1e3 * (self.fullest() / 2.0).max(1.0);
         if self.is_balanced {
             self.balance(ends_pause);
         }
         if ends_pause {
+            self.saved = Some((self.committed, self.work_ms));
             (self.pause_ms, self.ungranted_ms) =
                 (self.now_ms + 60e3, self.now_ms - self.committed_ms);
             self.extend_grants();
@@ -423,23 +453,52 @@ impl Run {
         }
     }
 
+    /// This stands in for the leader's account: a mean that favours the last 20 s.
+    fn estimate_sickness(&mut self) {
+        for (worker, shown) in self.shown.iter_mut().enumerate() {
+            let sickness = self.world.reported_sickness(worker, (3 + shown.len()) as f64);
+            let is_idle = self.placement.partitions(RankId(worker as u32)).is_empty()
+                && self.now_ms < self.pause_ms
+                && self.world.idle_sickness_share < 1.0;
+            let (share, weight) =
+                if is_idle { (self.world.idle_sickness_share, 0.125) } else { (1.0, 1.0) };
+            shown.push((share * sickness, weight));
+            let mean = |seconds: f64| {
+                let (mut sum, mut all) = (0.0, 0.0);
+                for &(value, weight) in shown.iter().rev() {
+                    let weight = weight.min(seconds - all);
+                    (sum, all) = (sum + weight * value, all + weight);
+                }
+                sum / all
+            };
+            self.estimates[worker] = 0.6 * mean(20.0) + 0.4 * mean(f64::MAX);
+        }
+    }
+
+    /// The most partitions that a worker has, over the mean.
+    pub fn fullest(&self) -> f64 {
+        let counts = self.placement.ranks().map(|it| self.placement.partitions(it).len());
+        (counts.max().unwrap() * self.placement.ranks().len()) as f64 / self.partitions.len() as f64
+    }
+
+    fn lose_a_worker(&mut self) {
+        let has_work = |&it: &RankId| !self.placement.partitions(it).is_empty();
+        let working = Vec::from_iter(self.placement.ranks().filter(has_work));
+        let lost = working[self.world.seed as usize * 7 % working.len()];
+        self.placement.restart(&self.structure, &[lost].into(), &BTreeMap::new()).unwrap();
+        (self.world.loss_s, self.pause_ms) = (f64::MAX, self.now_ms + 66e3);
+        self.go_back(false, 6e3);
+    }
+
     fn balance(&mut self, ends_pause: bool) {
-        // This stands in for the leader's account: a mean that favours the last 20 s.
-        let sickness = |rank: RankId| {
-            let seconds = (3..=(self.now_ms / 1e3) as u32).rev();
-            let seen = Vec::from_iter(
-                seconds.map(|s| self.world.reported_sickness(rank.index(), s.into())),
-            );
-            let mean = |seen: &[f64]| seen.iter().sum::<f64>() / seen.len().max(1) as f64;
-            let recent = &seen[..seen.len().min(20)];
-            f64::from(self.knows_sickness) * (0.6 * mean(recent) + 0.4 * mean(&seen))
-        };
+        let sickness = |rank: RankId| f64::from(self.knows_sickness) * self.estimates[rank.index()];
         let is_paused = self.now_ms >= self.pause_ms;
         let may_start_again =
             self.world.may_start_again && (self.world.pause_s == 0.0 || self.now_ms < 60e3);
         let now = Situation {
             time_ms: self.now_ms,
             structure: &self.structure,
+            state_bytes: self.partitions.len() as u64 * self.world.partition_bytes,
             placement: &self.placement,
             committed: Position(self.committed),
             placed_at: self.patched,
@@ -448,7 +507,7 @@ impl Run {
             is_steady: true,
             is_style_free: true,
             round_trip_ms: if self.world.is_remote { 1.3 } else { 0.02 },
-            age_ms: Some(self.now_ms + RESTART_MS).filter(|_| may_start_again),
+            age_ms: Some(self.now_ms - self.began_ms + RESTART_MS).filter(|_| may_start_again),
             is_saving: is_paused || self.world.is_saving(self.now_ms / 1e3),
             is_paused,
             sickness: &sickness,
@@ -470,32 +529,42 @@ impl Run {
                 (self.patched, self.is_from_stores) = (self.granted, ends_pause);
                 self.patches.push((self.now_ms / 1e3, plan.moves.len(), reason));
                 if restarts {
-                    self.start_again();
+                    self.restarts += 1;
+                    self.go_back(true, RESTART_MS);
                 }
             }
         }
     }
 
-    /// Drops all the work so far, and begins anew under the present placement.
-    fn start_again(&mut self) {
-        self.restarts += 1;
+    /// Drops all the unsaved work, and goes on under the present placement after `wait_ms`.
+    fn go_back(&mut self, is_for_patch: bool, wait_ms: f64) {
+        let (iterations, work_ms) = self.saved.unwrap_or_default();
+        let step = iterations * STAGES as u64;
         for partition in &mut self.partitions {
             let (id, neighbours) = (partition.id, std::mem::take(&mut partition.neighbours));
             let worker = self.placement.owner(id).unwrap().index();
             let halos = [neighbours.len(), 0];
-            *partition =
-                Partition { id, neighbours, worker, halos, is_taken: true, ..Partition::default() };
+            *partition = Partition {
+                id,
+                neighbours,
+                worker,
+                halos,
+                step,
+                is_taken: true,
+                ..Partition::default()
+            };
         }
         self.workers.fill(Worker::default());
         self.compared_ms.fill(0.0);
         (self.finished, self.busy_ms, self.events, self.mean_and_peak_ms) = Default::default();
-        (self.committed, self.patched, self.steps_over, self.work_ms) = Default::default();
+        (self.committed, self.patched, self.steps_over) = (iterations, iterations, step);
+        self.stepping = if is_for_patch { (0, 0.0) } else { self.stepping };
+        (self.work_ms, self.began_ms) = (work_ms, self.now_ms);
         self.grant = self.world.grants[0];
-        self.granted = self.world.grants_ahead * self.grant;
-        self.balancer.on_rollback(true);
+        self.granted = iterations + self.world.grants_ahead * self.grant;
+        self.balancer.on_rollback(is_for_patch);
         self.at(self.now_ms + TICK_MS, Event::Tick);
-        (0..self.partitions.len())
-            .for_each(|p| self.at(self.now_ms + RESTART_MS, Event::Arrived(p)));
+        (0..self.partitions.len()).for_each(|p| self.at(self.now_ms + wait_ms, Event::Arrived(p)));
     }
 
     fn loads(&self, rank: RankId) -> Loads {

@@ -37,7 +37,7 @@ fn r10_a_young_job_starts_again_without_its_sick_machines() {
         run
     });
     let [with, without] = &runs;
-    assert_eq!((empty(with), with.restarts), (SICK.into(), 2), "{:?}", with.patches);
+    assert_eq!((empty(with), with.restarts), (SICK.into(), 1), "{:?}", with.patches);
     assert!(with.goodput() > 1.5 * without.goodput(), "{} {}", with.goodput(), without.goodput());
     assert!(!SICK.contains(&with.placement.root().unwrap().index()));
 }
@@ -104,4 +104,60 @@ fn r10_a_new_leader_does_not_give_a_sick_machine_its_work_back() {
     run.balancer = Default::default();
     assert_eq!(until_s(&mut run, 100.0).patches.len(), patches, "{:?}", run.patches);
     assert_eq!(empty(&run), SICK);
+}
+
+#[test]
+fn r10_machines_that_are_slow_only_with_fresh_memory_cause_no_restart() {
+    let mut run = start("ring+pausing+fresh+cold", 0.0..0.0);
+    assert!((0..12).any(|worker| (run.world.slowness)(worker, 0.0) > 1.0));
+    assert_eq!(until_s(&mut run, 30.0).patches, []);
+}
+
+#[test]
+fn r10_a_job_on_recorded_machines_starts_again_once_and_without_the_sickest() {
+    for seed in 1..=4 {
+        let mut run = Run::new(World::named("main", 29, seed));
+        until_s(&mut run, 30.0);
+        assert!(run.restarts == 1 && empty(&run).len() >= 4, "{seed}: {:?}", run.patches);
+    }
+}
+
+/// Eight of 24 machines are sick under load, and show nothing of that once they are empty.
+#[test]
+fn r10_machines_that_only_look_well_return_a_few_at_a_time() {
+    let mut world = World::named("ring+remote", 24, 1);
+    world.sick = Box::new(|worker, _| if worker % 3 == 0 { 0.4 } else { 0.0 });
+    (world.idle_sickness_share, world.iterations) = (0.0, 1_000_000);
+    let mut run = Run::new(world);
+    assert_eq!(empty(until_s(&mut run, 15.0)).len(), 8, "{:?}", run.patches);
+    let (mut before, mut returns) = (8, 0);
+    while run.now_ms < 400e3 && returns == 0 {
+        let left = empty(run.until(run.committed + 1)).len();
+        assert!(left + 3 >= before, "{:?}", run.patches);
+        (returns, before) = (returns + usize::from(left < before), left);
+    }
+    assert!(returns > 0, "none was tried again: {:?}", run.patches);
+}
+
+/// The first choice seems to gain nothing, since two more machines turn sick just after it.
+#[test]
+fn r10_bad_luck_after_a_choice_does_not_teach_that_sickness_is_free() {
+    let mut run = start("ring+pausing+fresh", 0.0..0.0);
+    run.world.sick = Box::new(|worker, seconds| match worker {
+        0 => 0.4,
+        3 | 7 if seconds > 14.0 => 0.5,
+        _ => 0.0,
+    });
+    assert_eq!(empty(until_s(&mut run, 14.0)), [0], "{:?}", run.patches);
+    run.world.may_start_again = false;
+    assert_eq!(empty(until_s(&mut run, 100.0)), [0, 3, 7], "{:?}", run.patches);
+}
+
+#[test]
+fn r10_a_job_with_little_spare_memory_is_placed_afresh_without_the_sickest() {
+    let mut run = Run::new(World::named("main+tight", 60, 2));
+    until_s(&mut run, 15.0);
+    assert!(run.patches[0].2.contains("to place the job by cost"), "{:?}", run.patches);
+    assert!((1..=6).contains(&empty(&run).len()), "{:?}", run.patches);
+    assert!(run.placement.ranks().all(|rank| run.placement.partitions(rank).len() <= 25));
 }

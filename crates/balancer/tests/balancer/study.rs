@@ -16,12 +16,12 @@ fn numbers(name: &str, default: &str) -> Vec<u64> {
 #[ignore = "a study, not a check"]
 fn study() {
     println!(
-        "world workers without | goodput second-half imbalance patches moves border remote surveys"
+        "world workers without | goodput second-half step imbalance fullest patches moves border remote surveys"
     );
     for name in setting("WORLDS", "ring,ocean,ring+shared,ocean+shared") {
         for workers in numbers("WORKERS", "8,56") {
             for heuristic in setting("WITHOUT", "balancer,nothing") {
-                let (seeds, mut means) = (numbers("SEEDS", "1,2,3"), [0.0; 8]);
+                let (seeds, mut means) = (numbers("SEEDS", "1,2,3"), [0.0; 10]);
                 for &seed in &seeds {
                     let mut world = World::named(&name, workers as u32, seed);
                     world.iterations = numbers("ITERATIONS", "2000")[0];
@@ -35,7 +35,9 @@ fn study() {
                     let figures = [
                         run.goodput(),
                         efficiency,
+                        run.stepping.1 / run.stepping.0.max(1) as f64,
                         run.imbalance(),
+                        run.fullest(),
                         counts[0],
                         counts[1],
                         run.border(),
@@ -49,10 +51,20 @@ fn study() {
                             .for_each(|(s, _, why)| println!("  {seed} {s:5.1} s: {why}"));
                     }
                 }
-                let [goodput, efficiency, imbalance, patches, moves, border, remote, surveys] =
-                    means;
+                let [
+                    goodput,
+                    efficiency,
+                    step,
+                    imbalance,
+                    fullest,
+                    patches,
+                    moves,
+                    border,
+                    remote,
+                    surveys,
+                ] = means;
                 println!(
-                    "{name:24} {workers:4} {heuristic:13} | {goodput:.3} {efficiency:.3} {imbalance:.3} {patches:4.1} \
+                    "{name:24} {workers:4} {heuristic:13} | {goodput:.3} {efficiency:.3} {step:.1} {imbalance:.3} {fullest:.2} {patches:4.1} \
                      {moves:5.0} {border:4.1} {remote:.2} {surveys:5.1}"
                 );
             }

@@ -9,6 +9,8 @@ pub const STAGES: usize = 4;
 /// The percentage of its CPU that each of 32 shared machines lost under the ocean, in each 2 s.
 /// Each row begins with the rate of its link.
 const RECORDED: &str = include_str!("../../../../bench/board/standins/machines.txt");
+/// The same for 250 machines, without the rates.
+const RECORDED_MANY: &str = include_str!("stolen-250.txt");
 
 /// The time in milliseconds of a partition's task, given the partition, iteration and stage.
 pub type Work = Box<dyn Fn(usize, u64, usize) -> f64>;
@@ -28,6 +30,8 @@ pub struct World {
     pub grants_ahead: u64,
     /// Whether each stage is a kernel of its own, and ends with a reduction that all wait for.
     pub has_barriers: bool,
+    /// No partition may be more than this many iterations ahead of the last, as with a lagged sum.
+    pub lag: u64,
     /// Whether the driver edits the graph all the time, so that some patch is always in flight.
     pub is_edited: bool,
     /// Whether the job could be run again from its start, rather than having come from a checkpoint.
@@ -52,6 +56,10 @@ pub struct World {
     pub pause_s: f64,
     /// The share of its time that a worker loses at a given second. Its halos are late too.
     pub sick: Box<dyn Fn(usize, f64) -> f64>,
+    /// The share of that which shows while a worker has no partitions, and no checkpoint is written.
+    pub idle_sickness_share: f64,
+    /// When the job loses a worker that has partitions, and goes back to its last pause.
+    pub loss_s: f64,
     /// The workers that seem to lose this share, but do not.
     pub false_sickness: Vec<(usize, f64)>,
     /// What a cut link costs that the round trip does not show, and the size of the halos that a
@@ -111,6 +119,7 @@ impl World {
             structure: structure(Topology::Grid(grid), x * y, &BTreeSet::new()),
             work: Box::new(|_, _, _| 2.0),
             has_barriers: false,
+            lag: u64::MAX,
             is_edited: false,
             begins_scattered: false,
             may_start_again: false,
@@ -123,6 +132,8 @@ impl World {
             saving_s: 0.0,
             pause_s: 0.0,
             sick: Box::new(|_, _| 0.0),
+            idle_sickness_share: 1.0,
+            loss_s: f64::MAX,
             false_sickness: Vec::new(),
             hidden_link_ms: 0.0,
             exchange_bytes: 0,
@@ -231,18 +242,36 @@ impl World {
                 (self.transfer_bytes_per_ms, self.exchange_bytes) = (245e3, 28 << 10);
             }
             "recorded" => {
-                let rows =
-                    Vec::from_iter(RECORDED.lines().filter(|it| !it.starts_with('#')).map(|row| {
-                        Vec::from_iter(
-                            row.split(' ').skip(1).map(|it| it.parse::<f64>().unwrap() / 100.0),
-                        )
-                    }));
+                let (text, skipped) =
+                    if self.workers > 32 { (RECORDED_MANY, 0) } else { (RECORDED, 1) };
+                let share = |word: &str| word.parse::<f64>().unwrap() / 100.0;
+                let row = |row: &str| Vec::from_iter(row.split(' ').skip(skipped).map(share));
+                let rows = Vec::from_iter(text.lines().filter(|it| !it.starts_with('#')).map(row));
                 self.sick = Box::new(move |worker, seconds| {
                     let row = &rows[(worker + 5 * seed as usize) % rows.len()];
                     row[(seconds as usize / 2 + 40 * (seed as usize + worker / rows.len()))
                         % row.len()]
                 });
+                self.idle_sickness_share = 0.1;
             }
+            "cold" => {
+                // Some machines are slow to give a job memory that they have never used.
+                let is_cold = move |worker: usize| chance(&[seed, 27, worker as u64]) < 0.15;
+                self.slowness =
+                    Box::new(move |it, s| if is_cold(it) && s < 2.5 { 6.0 } else { 1.0 });
+            }
+            "calm" => {
+                let sick = std::mem::replace(&mut self.sick, Box::new(|_, _| 0.0));
+                self.sick = Box::new(move |worker, seconds| 0.5 * sick(worker, seconds));
+            }
+            "lagged" => self.lag = 4,
+            "main" => {
+                ["globe", "pausing", "recorded", "fresh", "cold", "failing", "lagged"]
+                    .into_iter()
+                    .for_each(|it| self.change(it));
+            }
+            "failing" => self.loss_s = 95.0 + 30.0 * chance(&[seed, 28]),
+            "tight" => self.memory_bytes = 25 * self.partition_bytes,
             "remote" => self.is_remote = true,
             "small" => self.cores = 4,
             "packed" => self.workers_per_machine = 4,

@@ -32,6 +32,7 @@ pub fn review(
     let situation = Situation {
         time_ms: now.us as f64 / 1e3,
         structure: &run.structure,
+        state_bytes: led.ranks.state_bytes(),
         placement: &job.placement,
         placed_at: run.placed_at.0,
         committed: run.committed,
