@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use stencil_checkpoint::{Copysets, Cuts, Demand, Inventory, Load, QUEUEING_MS};
+use stencil_checkpoint::{Copysets, Cuts, Demand, Load, QUEUEING_MS};
 use stencil_model::FieldId;
 use stencil_protocol::MachineName;
 
 use super::cap::LostWorkCap;
 use super::{Checkpointer, may_rest_on_one_machine};
+use crate::leader::Turn;
 use crate::leader::job::{Notices, Ranks, Topic};
-use crate::leader::{Clock, Output, Registry};
 use crate::state::{AttemptOp, Job};
 
 /// A history this large is worth even a provisional checkpoint, if there are too few machines.
@@ -28,15 +28,8 @@ impl Checkpointer {
     }
 
     /// Proposes a new checkpoint if the schedule calls for one, and chooses its copysets.
-    pub fn begin_if_due(
-        &mut self,
-        job: &Job,
-        ranks: &Ranks,
-        demand: Demand,
-        inventory: &mut Inventory,
-        now: Clock,
-        out: &mut Output,
-    ) {
+    pub fn begin_if_due(&mut self, ranks: &Ranks, demand: Demand, turn: &mut Turn) {
+        let Turn { job, now, ref mut inventory, ref mut out, .. } = *turn;
         // A provisional checkpoint is worth repeating, even with no new work.
         let has_news = job.run.sequenced != job.history.base
             || demand.is_saved_lost
@@ -83,26 +76,24 @@ impl Checkpointer {
     }
 
     /// Tells the schedule the job's size and speed. `block_us` is the time that one block takes.
-    #[allow(clippy::too_many_arguments)]
     pub fn observe_load(
         &mut self,
-        job: &Job,
         ranks: &Ranks,
         block_us: u64,
         cap: &LostWorkCap,
-        registry: &Registry,
         notices: &mut Notices,
-        now_ms: u64,
+        turn: &Turn,
     ) {
+        let Turn { job, now, .. } = *turn;
         self.is_held = cap.is_holding();
         if let Some(schedule) = &mut self.schedule
-            && now_ms >= self.next_observation_ms
+            && now.ms >= self.next_observation_ms
         {
-            self.next_observation_ms = now_ms + OBSERVE_EVERY_MS;
+            self.next_observation_ms = now.ms + OBSERVE_EVERY_MS;
             let bytes = bytes_by_machine(job, ranks);
             let mean = ranks.state_bytes() / bytes.len().max(1) as u64;
             let load = Load {
-                machines: job.allocation.iter().len().min(registry.node_conns().len()) as u32,
+                machines: job.allocation.iter().len().min(turn.registry.node_conns().len()) as u32,
                 cores: job.allocation.cores,
                 state_bytes: ranks.state_bytes(),
                 machine_bytes: bytes.into_values().map(|it| it / 2).fold(mean, u64::max),
@@ -112,7 +103,7 @@ impl Checkpointer {
                 is_restoring: job.run.sequenced.statement > job.history.base.statement
                     && job.run.committed_mark.statement == job.history.base.statement,
             };
-            schedule.observe(now_ms, load);
+            schedule.observe(now.ms, load);
             // Until every rank has reported, the size of the state is not known.
             let topic = Topic::CapCost { is_measured: schedule.has_measured_cost() };
             if load.iterations.0 > 0 && notices.get(topic).is_none() {

@@ -5,8 +5,8 @@ use stencil_protocol::{CheckpointId, ConfirmationId, MachineName, PackId};
 
 use super::cap::LostWorkCap;
 use super::{Checkpointer, FailedWrite, may_rest_on_one_machine};
+use crate::leader::Turn;
 use crate::leader::job::Ranks;
-use crate::leader::{Clock, Output, Registry};
 use crate::state::{Acknowledgement, Advance, AttemptOp, Job, JobOp, TaskTimes};
 
 impl Checkpointer {
@@ -27,12 +27,12 @@ impl Checkpointer {
     /// answers to all earlier fetches, which it withholds for a while if they are large.
     pub fn is_reached(
         &mut self,
-        job: &Job,
         ranks: &Ranks,
         cap: &LostWorkCap,
         expects_answers: bool,
-        now_ms: u64,
+        turn: &Turn,
     ) -> bool {
+        let Turn { job, now, .. } = *turn;
         let (Some(pending), Some(schedule)) = (&job.checkpoints.pending, &mut self.schedule) else {
             return false;
         };
@@ -43,7 +43,7 @@ impl Checkpointer {
         // Waiting for withheld answers is no failure, so the cap on lost work stays in force.
         let lacks_answers = job.has_withheld_answer_before(pending.mark.statement);
         if awaits_kernel || (lacks_answers && expects_answers) {
-            schedule.on_unreached(now_ms);
+            schedule.on_unreached(now.ms);
         }
         !lacks_answers && (is_committed || (is_passed && cap.is_holding()))
     }
@@ -52,17 +52,14 @@ impl Checkpointer {
     /// caller must then [acknowledge](Self::acknowledge) it. An error is the reason to give it up.
     pub fn poll(
         &mut self,
-        job: &Job,
         may_save: bool,
-        inventory: &mut Inventory,
-        registry: &Registry,
-        now: Clock,
-        out: &mut Output,
+        turn: &mut Turn,
     ) -> Result<Option<Safety>, &'static str> {
+        let Turn { job, now, .. } = *turn;
         let (Some(pending), Some(schedule)) = (&job.checkpoints.pending, &mut self.schedule) else {
             return Ok(None);
         };
-        if now.has_heard_all() && inventory.lacks_inherited(&job.checkpoints.manifest) {
+        if now.has_heard_all() && turn.inventory.lacks_inherited(&job.checkpoints.manifest) {
             return Err(
                 "no machine has a sound copy of a field that it inherits, so the next one \
                  writes every field afresh",
@@ -80,19 +77,19 @@ impl Checkpointer {
         let awaits_holder = job
             .checkpoints
             .risks()
-            .is_some_and(|it| inventory.awaits_holder(&job.checkpoints.manifest, it));
+            .is_some_and(|it| turn.inventory.awaits_holder(&job.checkpoints.manifest, it));
         let safety = match pending.is_provisional {
             _ if !may_save => None,
-            true => inventory.provisional_safety(&job.checkpoints.manifest),
+            true => turn.inventory.provisional_safety(&job.checkpoints.manifest),
             false if awaits_holder => None,
-            false => self.proof.poll(job, inventory, registry, now.ms, out),
+            false => self.proof.poll(turn),
         };
         // A long record may take longer to read than any timeout.
         if self.proof.take_progress() && safety.is_none() {
             schedule.on_progress(now.ms);
         }
         // An export cannot wait, since the job's allocation may be about to end.
-        if inventory.is_receiving(job.id, pending.id) && !job.export_needs_checkpoint() {
+        if turn.inventory.is_receiving(job.id, pending.id) && !job.export_needs_checkpoint() {
             schedule.on_progress(now.ms);
         }
         if safety.is_none() && schedule.is_overdue(now.ms) {
@@ -111,12 +108,8 @@ impl Checkpointer {
 
     /// The evidence on which the pending checkpoint becomes a provisional one, for a job whose driver
     /// waits for it. That is once its third copies are late, and no other machine will take them.
-    pub fn settle_for_fewer(
-        &mut self,
-        job: &Job,
-        inventory: &Inventory,
-        now: Clock,
-    ) -> Option<Safety> {
+    pub fn settle_for_fewer(&mut self, turn: &Turn) -> Option<Safety> {
+        let Turn { job, now, ref inventory, .. } = *turn;
         let pending = job.checkpoints.pending.as_ref()?;
         let is_hopeless = inventory.staying().count() <= COPIES
             || self.is_failing()
@@ -134,24 +127,21 @@ impl Checkpointer {
 
     /// Proposes the acknowledgement, which makes the pending checkpoint the saved one. `advance`
     /// commits the orders before it, if need be.
-    #[allow(clippy::too_many_arguments)]
     pub fn acknowledge(
         &mut self,
-        job: &Job,
         safety: Safety,
-        inventory: &Inventory,
         advance: Option<Advance>,
         task_times: TaskTimes,
         cap: &LostWorkCap,
-        now_ms: u64,
-        out: &mut Output,
+        turn: &mut Turn,
     ) {
+        let Turn { job, now, ref mut out, .. } = *turn;
         let Safety { machines_min, bytes } = safety;
         let checkpoint =
             job.checkpoints.manifest.pending().expect("the evidence is for a pending checkpoint");
         // The schedule itself learns of it from the log, but the event gives the next interval.
         let mut next = self.schedule.clone().expect("a running job has a schedule");
-        next.on_saved(now_ms, job.is_paused_for_save());
+        next.on_saved(now.ms, job.is_paused_for_save());
         out.propose_for_job(job, JobOp::Timed(next.timings()));
         let mut policy = next.policy().reason;
         if cap.is_holding() {
@@ -164,27 +154,21 @@ impl Checkpointer {
             policy,
             advance,
             task_times,
-            risks: Some(inventory.risks_of_pending(&job.checkpoints.manifest)),
+            risks: Some(turn.inventory.risks_of_pending(&job.checkpoints.manifest)),
         });
         self.proposal = out.propose_for_attempt(job, AttemptOp::Acknowledge(saved));
         self.acknowledgement = self.proposal;
     }
 
     /// Abandons this checkpoint if it is pending, and returns whether it did. The one before it stays.
-    pub fn give_up(
-        &mut self,
-        job: &Job,
-        id: CheckpointId,
-        reason: &str,
-        now_ms: u64,
-        out: &mut Output,
-    ) -> bool {
+    pub fn give_up(&mut self, id: CheckpointId, reason: &str, turn: &mut Turn) -> bool {
+        let Turn { job, now, ref mut out, .. } = *turn;
         if job.checkpoints.manifest.pending() != Some(id) || self.is_proposing(out) {
             return false;
         }
         let reason = format!("checkpoint {id} was not saved: {reason}");
         self.proposal = out.propose_for_job(job, JobOp::NotSaved(Some(id), reason));
-        self.schedule.iter_mut().for_each(|schedule| schedule.on_failed(now_ms));
+        self.schedule.iter_mut().for_each(|schedule| schedule.on_failed(now.ms));
         true
     }
 

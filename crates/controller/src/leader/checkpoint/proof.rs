@@ -4,7 +4,7 @@ use stencil_checkpoint::{ConfirmationStatus, Inventory, ReplicaConfirmation, Saf
 use stencil_protocol::node::ToNode;
 use stencil_protocol::{CheckpointId, ConfirmationId, PackId};
 
-use crate::leader::{Output, Registry};
+use crate::leader::Turn;
 use crate::state::Job;
 
 /// Once a proof has lasted this long, the holders are told so often to renew their oldest readings.
@@ -89,38 +89,35 @@ impl Proof {
     }
 
     /// Takes the next step if it can, and is `None` until the evidence is complete.
-    pub fn poll(
-        &mut self,
-        job: &Job,
-        inventory: &mut Inventory,
-        registry: &Registry,
-        now_ms: u64,
-        out: &mut Output,
-    ) -> Option<Safety> {
+    pub fn poll(&mut self, turn: &mut Turn) -> Option<Safety> {
+        let Turn { job, now, .. } = *turn;
         let manifest = &job.checkpoints.manifest;
-        if self.follow(manifest.pending(), now_ms) {
-            registry.tell_nodes(out, inventory.request_renewal(manifest));
+        if self.follow(manifest.pending(), now.ms) {
+            turn.registry.tell_nodes(turn.out, turn.inventory.request_renewal(manifest));
         }
         loop {
             self.step = match &mut self.step {
                 Step::Counting { page } => {
-                    if let Some(short) = first_short_page(job, *page, inventory) {
+                    if let Some(short) = first_short_page(job, *page, turn.inventory) {
                         *page = short;
                         return None;
                     }
-                    inventory.safety(manifest)?;
+                    turn.inventory.safety(manifest)?;
                     // An earlier page may have lost a copy while a later one was waited for.
                     if std::mem::take(page) > 0 {
                         continue;
                     }
-                    let mut unverified = inventory.begin_verification(manifest);
-                    let (pages, end_page) = batch_from(job, self.next_page, inventory);
+                    let mut unverified = turn.inventory.begin_verification(manifest);
+                    let (pages, end_page) = batch_from(job, self.next_page, turn.inventory);
                     unverified.extend(pages);
-                    registry.tell_nodes(out, inventory.request_verification(manifest, &unverified));
+                    turn.registry.tell_nodes(
+                        turn.out,
+                        turn.inventory.request_verification(manifest, &unverified),
+                    );
                     Step::Reading { unverified, end_page, has_new_copy: false }
                 }
                 Step::Reading { unverified, end_page, has_new_copy } => match unverified.last() {
-                    Some(&pack) => match inventory.verification_status(manifest, pack) {
+                    Some(&pack) => match turn.inventory.verification_status(manifest, pack) {
                         ConfirmationStatus::Enough(_) => {
                             unverified.pop();
                             if unverified.len() % PACKS_IN_POLL == PACKS_IN_POLL - 1 {
@@ -130,9 +127,9 @@ impl Proof {
                         }
                         ConfirmationStatus::Waiting => {
                             // It may have a new holder since the first request.
-                            let requests = inventory.request_verification(manifest, &[pack]);
+                            let requests = turn.inventory.request_verification(manifest, &[pack]);
                             *has_new_copy |= !requests.is_empty();
-                            registry.tell_nodes(out, requests);
+                            turn.registry.tell_nodes(turn.out, requests);
                             return None;
                         }
                         ConfirmationStatus::Void => Step::default(),
@@ -141,22 +138,23 @@ impl Proof {
                     None => {
                         self.has_read_on |=
                             std::mem::replace(&mut self.next_page, *end_page) < *end_page;
-                        (*unverified, *end_page) = batch_from(job, *end_page, inventory);
+                        (*unverified, *end_page) = batch_from(job, *end_page, turn.inventory);
                         if !unverified.is_empty() {
-                            let requests = inventory.request_verification(manifest, unverified);
-                            registry.tell_nodes(out, requests);
+                            let requests =
+                                turn.inventory.request_verification(manifest, unverified);
+                            turn.registry.tell_nodes(turn.out, requests);
                             continue;
                         }
-                        match safety(job, inventory) {
-                            Some(_) => begin_confirming(job, inventory, registry, out),
+                        match safety(job, turn.inventory) {
+                            Some(_) => begin_confirming(turn),
                             None => Step::default(),
                         }
                     }
                 },
-                Step::Confirming { call, .. } => match inventory.confirmation_status(call) {
+                Step::Confirming { call, .. } => match turn.inventory.confirmation_status(call) {
                     ConfirmationStatus::Waiting => return None,
                     ConfirmationStatus::Enough(present)
-                        if let Some(safety) = safety(job, inventory) =>
+                        if let Some(safety) = safety(job, turn.inventory) =>
                     {
                         self.step = Step::default();
                         let machines_min = safety.machines_min.min(present);
@@ -169,17 +167,14 @@ impl Proof {
     }
 }
 
-fn begin_confirming(
-    job: &Job,
-    inventory: &mut Inventory,
-    registry: &Registry,
-    out: &mut Output,
-) -> Step {
+fn begin_confirming(turn: &mut Turn) -> Step {
+    let job = turn.job;
     let manifest = &job.checkpoints.manifest;
     let call =
-        inventory.begin_confirmation(manifest, pages_from(job, 0).map(|it| manifest.page(it)));
+        turn.inventory.begin_confirmation(manifest, pages_from(job, 0).map(|it| manifest.page(it)));
     let ask = ToNode::ReplicaConfirmation(call.id);
-    registry.tell_nodes(out, call.machines().map(|machine| (machine.clone(), ask.clone())));
+    turn.registry
+        .tell_nodes(turn.out, call.machines().map(|machine| (machine.clone(), ask.clone())));
     Step::Confirming { unheard: call.machines().count(), call }
 }
 

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use stencil_checkpoint::COPIES;
 use stencil_checkpoint::pages::{PageWriter, missing_pages};
-use stencil_checkpoint::{COPIES, Inventory};
 use stencil_protocol::client::{PAGES_AHEAD_MAX, ToDriver};
 
 use crate::ConnId;
-use crate::leader::{Clock, Output, Proposal, Registry};
+use crate::leader::{Output, Proposal, Turn};
 use crate::state::{Job, JobOp};
 
 /// While fewer than three machines take pages, the controllers keep this much of the record themselves.
@@ -49,20 +49,13 @@ pub struct RecordKeeper {
 }
 
 impl RecordKeeper {
-    pub fn poll(
-        &mut self,
-        job: &Job,
-        driver: Option<ConnId>,
-        inventory: &Inventory,
-        registry: &Registry,
-        now: Clock,
-        out: &mut Output,
-    ) {
-        self.store_pages(job, inventory, registry, now.ms, out);
+    pub fn poll(&mut self, driver: Option<ConnId>, turn: &mut Turn) {
+        let Turn { job, now, .. } = *turn;
+        self.store_pages(turn);
         if let (Some((number, _)), Some(copy)) = (self.missing, &self.copy) {
             let page = [(job.checkpoints.manifest.page(number), copy)].into_iter();
-            let storing = self.copy_writer.poll(page, inventory, now.ms);
-            registry.tell_nodes(out, storing.orders);
+            let storing = self.copy_writer.poll(page, turn.inventory, now.ms);
+            turn.registry.tell_nodes(turn.out, storing.orders);
             if storing.placed == 0 && !job.checkpoints.manifest.skipped_pages().contains(&number) {
                 return;
             }
@@ -70,18 +63,12 @@ impl RecordKeeper {
         }
         let is_due = now.ms >= self.next_census_ms && now.has_heard_all();
         if is_due && job.outcome().is_none() && !job.exports.is_importing {
-            self.take_census(job, driver, inventory, now, out);
+            self.take_census(driver, turn);
         }
     }
 
-    fn store_pages(
-        &mut self,
-        job: &Job,
-        inventory: &Inventory,
-        registry: &Registry,
-        now_ms: u64,
-        out: &mut Output,
-    ) {
+    fn store_pages(&mut self, turn: &mut Turn) {
+        let Turn { job, now, ref inventory, ref mut out, .. } = *turn;
         let record = &job.history.record;
         let (waiting, skipped) = (record.waiting_pages(), job.checkpoints.manifest.skipped_pages());
         let (first, withheld) = (waiting.start, record.first_withheld_page());
@@ -89,9 +76,9 @@ impl RecordKeeper {
         if let Some(answer) =
             record.withheld().back().filter(|it| it.place.end != self.newest_answer.0)
         {
-            self.newest_answer = (answer.place.end, now_ms);
+            self.newest_answer = (answer.place.end, now.ms);
         }
-        let is_busy = now_ms < self.newest_answer.1 + QUIET_MS && job.checkpoints.pending.is_none();
+        let is_busy = now.ms < self.newest_answer.1 + QUIET_MS && job.checkpoints.pending.is_none();
         if waiting.is_empty() || is_busy || job.outcome().is_some() {
             return;
         }
@@ -104,11 +91,11 @@ impl RecordKeeper {
                     let page = record.whole_page(number).or(self.completed.get(&number));
                     Some((job.checkpoints.manifest.page(number), page?))
                 });
-            let storing = self.writer.poll(pages, inventory, now_ms);
-            registry.tell_nodes(out, storing.orders);
+            let storing = self.writer.poll(pages, inventory, now.ms);
+            turn.registry.tell_nodes(out, storing.orders);
             first + if is_crowded { storing.placed } else { storing.safe }
         };
-        let has_too_few = inventory.sound_disks(now_ms) < COPIES;
+        let has_too_few = inventory.sound_disks(now.ms) < COPIES;
         let op = match self.completed.get(&withheld) {
             _ if !out.is_applied(self.stored) => return,
             _ if end > first => JobOp::PagesStored(end),
@@ -126,18 +113,15 @@ impl RecordKeeper {
         )
     }
 
-    fn take_census(
-        &mut self,
-        job: &Job,
-        driver: Option<ConnId>,
-        inventory: &Inventory,
-        now: Clock,
-        out: &mut Output,
-    ) {
+    fn take_census(&mut self, driver: Option<ConnId>, turn: &mut Turn) {
+        let Turn { job, now, ref mut out, .. } = *turn;
         let now_ms = now.ms;
         self.next_census_ms = now_ms + CENSUS_EVERY_MS;
-        let missing =
-            missing_pages(&job.checkpoints.manifest, job.history.record.stored_pages(), inventory);
+        let missing = missing_pages(
+            &job.checkpoints.manifest,
+            job.history.record.stored_pages(),
+            turn.inventory,
+        );
         self.census.clone_from(&missing);
         let first = missing.as_ref().map(|pages| *pages.start());
         self.missing = self.missing.filter(|it| Some(it.0) == first).or(first.zip(Some(now_ms)));

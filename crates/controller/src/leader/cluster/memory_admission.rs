@@ -13,9 +13,8 @@ use stencil_protocol::RankId;
 use stencil_protocol::words::{count, size};
 use stencil_protocol::worker::WorkerInfo;
 
-use crate::State;
 use crate::leader::job::Ranks;
-use crate::leader::{Clock, Output, Proposal, Registry};
+use crate::leader::{Proposal, Turn};
 use crate::state::{Job, JobOp, Phase};
 
 /// No job is refused until every machine that is missing has been so for this many failure timeouts.
@@ -28,14 +27,8 @@ pub struct MemoryAdmission {
 }
 
 impl MemoryAdmission {
-    pub fn review(
-        &mut self,
-        state: &State,
-        job: &Job,
-        registry: &Registry,
-        now: Clock,
-        out: &mut Output,
-    ) {
+    pub fn review(&mut self, turn: &mut Turn) {
+        let Turn { state, job, now, ref registry, ref mut out, .. } = *turn;
         if now.ms < self.next_look_ms
             || !out.is_applied(self.proposal)
             || job.phase == Phase::Suspended

@@ -187,10 +187,10 @@ impl Leader {
         let job = state.claimed(claim)?;
         self.requests.forget(conn);
         self.jobs.add_driver(conn, job.id);
-        let led = self.jobs.touch(job.id);
+        let (led, turn) = &mut self.turn_for(state, job);
         led.notices.repeat_all();
-        led.transcript.on_driver_heard(self.now);
-        led.driver.attach(job, conn, claim.driver, &self.registry, self.now, &mut self.out);
+        led.transcript.on_driver_heard(turn.now);
+        led.driver.attach(conn, claim.driver, turn);
         if !self.members.is_empty() {
             self.out.tell_driver(conn, ToDriver::Controllers(self.members.clone()));
         }

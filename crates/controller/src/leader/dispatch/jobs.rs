@@ -19,7 +19,7 @@ impl Leader {
         self.out.count_applied();
         self.unsettled = true;
         if let Some(job) = applied.job.and_then(|id| state.job(id)) {
-            self.follow_state(job);
+            self.follow_state(state, job);
         }
         for effect in applied.effects {
             match effect {
@@ -69,8 +69,8 @@ impl Leader {
     }
 
     /// Catches up with a command, before any other event is handled.
-    pub(in crate::leader) fn follow_state(&mut self, job: &Job) {
-        let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
+    pub(in crate::leader) fn follow_state(&mut self, state: &State, job: &Job) {
+        let (led, now) = (self.jobs.touch(job.id), self.now);
         let (before, attempt) = (led.ranks.attempt(), job.is_running().then_some(job.attempt));
         if attempt != before {
             if before.is_some() {
@@ -88,86 +88,72 @@ impl Leader {
         if attempt != before || !job.is_running() {
             self.allocator.mark_dirty();
         }
+        let (led, turn) = &mut self.turn_for(state, job);
         if attempt.is_some() {
-            led.sources.advise(job, &self.registry, &self.inventory, now.ms, out);
-            led.ranks.follow_state(
-                job,
-                &self.registry,
-                &self.inventory,
-                self.relay_from,
-                now.ms,
-                out,
-            );
+            led.sources.advise(job, turn.registry, turn.inventory, now.ms, turn.out);
+            led.ranks.follow_state(turn);
             led.checkpoints.follow_state(job, now.ms);
             led.cap.count_progress(job, led.ranks.watermark().is_some(), now);
         } else if job.outcome().is_some() {
-            led.hosting.stop(job, &mut self.registry, out);
+            led.hosting.stop(job, turn.registry, turn.out);
         }
     }
 
     /// Does what a driver may be waiting for, such as logging statements, committing and sending
     /// values. It runs after every event that concerns the job, and waits for no timer.
     pub(in crate::leader) fn settle_job(&mut self, state: &State, job: &Job) {
-        let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
+        let now = self.now;
+        let (led, turn) = &mut self.turn_for(state, job);
         if led.ranks.attempt().is_some() {
             led.cap.count_progress(job, led.ranks.watermark().is_some(), now);
-            led.committer.count_logged(now, out);
+            led.committer.count_logged(now, turn.out);
             led.sources.time(job, led.ranks.finished(), now.ms);
             led.committer.note_unsaved(led.cap.unsaved_to_log());
             let applies = led.checkpoints.does_cap_apply(state, job);
             // An acknowledgement in flight may bring back a cap that was let go. A commit that was
             // proposed now would be applied under that cap, so it must wait to be judged by it.
             let is_cap_returning =
-                led.cap.is_set() && !applies && led.checkpoints.is_acknowledging(out);
+                led.cap.is_set() && !applies && led.checkpoints.is_acknowledging(turn.out);
             let uncommitted = led.committer.uncommitted(job, &led.ranks);
             if !led.cap.should_hold(job, uncommitted, applies) && !is_cap_returning {
                 let expects_patch = job.spec.balance && led.balancer.expects_patch();
-                led.committer.commit(
-                    job,
-                    &mut led.ranks,
-                    led.driver.awaited(),
-                    expects_patch,
-                    now,
-                    out,
-                );
+                led.committer.commit(&mut led.ranks, led.driver.awaited(), expects_patch, turn);
             }
         }
         let (has_advanced, is_held) = (led.committer.has_advanced(), led.cap.is_holding());
-        led.ledger.update(job, &led.ranks, has_advanced, is_held, now, out);
+        led.ledger.update(&led.ranks, has_advanced, is_held, turn);
         led.accountant.update(job, &led.ranks, has_advanced, now);
 
         let is_history_full = led.checkpoints.is_history_full(job);
-        led.hosting.allow_parking(job, out);
-        led.driver.log_statements(job, out);
-        led.driver.throttle(job, is_history_full, now.ms, out);
-        led.record.poll(job, led.driver.conn(), &self.inventory, &self.registry, now, out);
-        let missing = led.driver.read_record(job, &self.inventory, &self.registry, now, out);
+        led.hosting.allow_parking(job, turn.out);
+        led.driver.log_statements(job, turn.out);
+        led.driver.throttle(job, is_history_full, now.ms, turn.out);
+        led.record.poll(led.driver.conn(), turn);
+        let missing = led.driver.read_record(turn);
         led.notices.set(Topic::Record, missing.or(led.record.why_late()));
-        led.driver.serve_fetch(job, &mut led.ranks, out);
+        led.driver.serve_fetch(job, &mut led.ranks, turn.out);
         led.checkpoints.update_notices(job, &mut led.notices);
         // It stands from the first hold on, so that a driver hears it once.
         if let Some(hold) = led.cap.why_held(job) {
             led.notices.set(Topic::Cap, Some(&hold));
         }
-        led.driver.report(state, job, &mut led.notices, &self.registry, now, out);
+        led.driver.report(&mut led.notices, turn);
     }
 
     /// Does what may wait for the leader's timer, such as checkpoints, recovery and balancing.
     pub(in crate::leader) fn review_job(&mut self, state: &State, job: &Job) {
-        let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
-        led.hosting.review(state, job, &led.driver, &mut self.registry, now, out);
+        let (led, turn) = &mut self.turn_for(state, job);
+        led.hosting.review(&led.driver, turn);
         let can_save =
             led.checkpoints.can_save(state, job) && !led.is_stalled() && job.waiting.is_empty();
         // Workers that hold the only copy of a partition are never released. A job may wait for
         // machines only because one of its tasks seems stuck, and then its workers have lost nothing.
         let has_lost_state =
             !job.waiting.is_empty() && (led.recovery.needs_rollback() || led.ranks.are_held_back());
-        let may_release =
-            || has_lost_state || self.inventory.can_restore(&job.checkpoints.manifest);
-        led.driver.review_absence(state, job, can_save, may_release, now, out);
-        led.memory_admission.review(state, job, &self.registry, now, out);
+        led.driver.review_absence(can_save, has_lost_state, turn);
+        led.memory_admission.review(turn);
         if led.ranks.attempt().is_some() {
-            led.ranks.review_relayed(job, self.relay_from, now.ms, out);
+            led.ranks.review_relayed(turn);
             self.review_checkpoints(state, job);
             self.review_recovery(state, job);
             if job.spec.balance {
@@ -176,7 +162,7 @@ impl Leader {
                     job,
                     &self.health,
                     false,
-                    now,
+                    self.now,
                     &mut self.out,
                 );
             }
@@ -185,18 +171,20 @@ impl Leader {
 
     /// Begins a checkpoint, or moves the pending one along.
     pub(super) fn review_checkpoints(&mut self, state: &State, job: &Job) {
-        let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
-        let (inventory, registry, ranks) = (&mut self.inventory, &self.registry, &mut led.ranks);
+        let (now, is_draining) = (self.now, self.requests.is_proposing_drain(&self.out));
+        let (led, turn) = &mut self.turn_for(state, job);
+        let ranks = &mut led.ranks;
         let (checkpoints, cap, block_us) =
             (&mut led.checkpoints, &led.cap, led.committer.block_us());
-        checkpoints.observe_load(job, ranks, block_us, cap, registry, &mut led.notices, now.ms);
-        checkpoints.check_disks(job, inventory, now, out);
+        checkpoints.observe_load(ranks, block_us, cap, &mut led.notices, turn);
+        checkpoints.check_disks(job, turn.inventory, now, turn.out);
         ranks.expect_checkpoint(checkpoints.is_due_soon(now.ms));
-        if checkpoints.is_proposing(out) {
+        if checkpoints.is_proposing(turn.out) {
             return;
         }
         let demand = Demand {
-            is_saved_lost: now.has_heard_all() && inventory.lacks_saved(&job.checkpoints.manifest),
+            is_saved_lost: now.has_heard_all()
+                && turn.inventory.lacks_saved(&job.checkpoints.manifest),
             is_suspending: led.driver.absence().wants_checkpoint(job),
             is_exporting: job.is_export_checkpoint_due(led.driver.conn().is_some(), now.wall_ms),
             is_for_files: job.is_ledger_full() || job.owes_save_for_inputs(),
@@ -206,14 +194,17 @@ impl Leader {
         };
         let Some(pending) = &job.checkpoints.pending else {
             if ranks.is_sound() && !checkpoints.is_leaving_cut_off(state, job) {
-                checkpoints.begin_if_due(job, ranks, demand, inventory, now, out);
+                checkpoints.begin_if_due(ranks, demand, turn);
             }
             return;
         };
         // A job is not held for a checkpoint that could only time out.
-        checkpoints.check_machines(job, inventory.staying().count(), now, out);
+        checkpoints.check_machines(job, turn.inventory.staying().count(), now, turn.out);
         if let Some(failed) = checkpoints.failed_write(job).cloned()
-            && inventory.unreachable(&job.checkpoints.manifest, Some(&failed.machine)).is_some()
+            && turn
+                .inventory
+                .unreachable(&job.checkpoints.manifest, Some(&failed.machine))
+                .is_some()
         {
             let writer = Some(&failed.machine);
             return self.give_up_checkpoint(state, job, pending.id, writer, &failed.reason);
@@ -221,36 +212,26 @@ impl Leader {
         // An export cannot wait for a driver to return.
         let expects_answers = led.record.why_late().is_none()
             && (led.driver.conn().is_some() || !job.export_needs_checkpoint());
-        let may_save = checkpoints.is_reached(job, ranks, cap, expects_answers, now.ms)
-            && !led.record.is_in_doubt(job, out)
-            && !self.requests.is_proposing_drain(out)
-            && !checkpoints.lacks_second_copies(job, demand, inventory);
-        let mut evidence = checkpoints.poll(job, may_save, inventory, registry, now, out);
+        let may_save = checkpoints.is_reached(ranks, cap, expects_answers, turn)
+            && !led.record.is_in_doubt(job, turn.out)
+            && !is_draining
+            && !checkpoints.lacks_second_copies(job, demand, turn.inventory);
+        let mut evidence = checkpoints.poll(may_save, turn);
         let is_awaited = demand.is_for_files || checkpoints.needs_provisional(job);
         if may_save && evidence == Ok(None) && is_awaited {
-            evidence = Ok(checkpoints.settle_for_fewer(job, inventory, now));
+            evidence = Ok(checkpoints.settle_for_fewer(turn));
         }
         match evidence {
             Ok(None) => {}
             Ok(Some(safety)) => {
                 let expects_patch = job.spec.balance && led.balancer.expects_patch();
-                let advance =
-                    led.committer.advance_to(job, ranks, pending.until, expects_patch, now, out);
+                let advance = led.committer.advance_to(ranks, pending.until, expects_patch, turn);
                 if advance.is_some() || pending.until <= job.run.committed {
                     if job.is_paused_for_save() && job.spec.balance {
-                        balance::review(led, job, &self.health, true, now, out);
+                        balance::review(led, job, turn.health, true, now, turn.out);
                     }
                     let task_times = led.recovery.task_times();
-                    led.checkpoints.acknowledge(
-                        job,
-                        safety,
-                        &self.inventory,
-                        advance,
-                        task_times,
-                        &led.cap,
-                        now.ms,
-                        out,
-                    );
+                    led.checkpoints.acknowledge(safety, advance, task_times, &led.cap, turn);
                 }
             }
             Err(reason) => self.give_up_checkpoint(state, job, pending.id, None, reason),
@@ -266,30 +247,30 @@ impl Leader {
         writer: Option<&MachineName>,
         reason: &str,
     ) {
-        let (checkpoints, out) = (&mut self.jobs.touch(job.id).checkpoints, &mut self.out);
-        if checkpoints.give_up(job, id, reason, self.now.ms, out)
-            && let Some(machine) = self.inventory.unreachable(&job.checkpoints.manifest, writer)
+        let (led, turn) = &mut self.turn_for(state, job);
+        let checkpoints = &mut led.checkpoints;
+        if checkpoints.give_up(id, reason, turn)
+            && let Some(machine) = turn.inventory.unreachable(&job.checkpoints.manifest, writer)
             && checkpoints.blame(job, machine)
         {
-            self.health.quarantine_unreachable(machine, state, &self.registry, self.now, out);
+            turn.health.quarantine_unreachable(machine, state, turn.registry, turn.now, turn.out);
         }
     }
 
     /// Looks for faults in a running job, and rolls it back once they have all shown themselves.
     fn review_recovery(&mut self, state: &State, job: &Job) {
-        let is_checked = self.jobs.touch(job.id).driver.has_checked_inputs();
-        let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
-        let unsaved_ms = led.cap.unsaved_ms();
+        let now = self.now;
+        let (led, turn) = &mut self.turn_for(state, job);
+        let (is_checked, unsaved_ms) = (led.driver.has_checked_inputs(), led.cap.unsaved_ms());
         let JobCoordinator { recovery, slow_eviction, ranks, notices, driver, .. } = led;
-        let (inventory, fetch) = (&self.inventory, driver.fetching().and_then(|it| it.awaited()));
-        let kills = recovery.probe_if_stalled(job, ranks, fetch, inventory, now, out);
-        self.registry.tell_nodes(out, kills);
+        let fetch = driver.fetching().and_then(|it| it.awaited());
+        let kills = recovery.probe_if_stalled(ranks, fetch, turn);
+        turn.registry.tell_nodes(turn.out, kills);
         if !recovery.has_long_task() {
             notices.set(Topic::FirstLaunch, None);
         }
-        if let Some(machine) =
-            slow_eviction.review(state, job, ranks, &self.health, unsaved_ms, now)
-            && inventory.can_restore(&job.checkpoints.manifest)
+        if let Some(machine) = slow_eviction.review(state, job, ranks, turn.health, unsaved_ms, now)
+            && turn.inventory.can_restore(&job.checkpoints.manifest)
         {
             ranks.raise(format!(
                 "{machine} keeps stalling, and was too slow to hand over its partitions"
@@ -304,18 +285,18 @@ impl Leader {
         if setbacks.is_none() || notices.get(Topic::Setbacks).is_none() {
             notices.set(Topic::Setbacks, setbacks.as_deref());
         }
-        match recovery.poll(job, ranks, &self.registry, now, out) {
+        match recovery.poll(ranks, turn) {
             Need::Time => {}
             Need::Nothing => {
                 notices.set(Topic::Workers, None);
                 if !ranks.are_held_back() && job.waiting.is_empty() && !recovery.is_thwarted() {
                     notices.set(Topic::Machines, None);
-                } else if recovery.has_checkpoint(job, is_checked, inventory, notices, now, out) {
-                    ranks.admit_held_back(job, inventory, out);
+                } else if recovery.has_checkpoint(is_checked, notices, turn) {
+                    ranks.admit_held_back(job, turn.inventory, turn.out);
                 }
             }
             Need::Rollback { lost } => {
-                if recovery.has_checkpoint(job, is_checked, inventory, notices, now, out) {
+                if recovery.has_checkpoint(is_checked, notices, turn) {
                     self.roll_back(state, job, &lost);
                 }
             }
@@ -342,23 +323,24 @@ impl Leader {
 
     fn roll_back(&mut self, state: &State, job: &Job, lost: &BTreeMap<RankId, String>) {
         let should_make_way = self.should_make_way(state, job);
-        let JobCoordinator { recovery, ranks, notices, .. } = self.jobs.touch(job.id);
-        let (registry, now, out) = (&self.registry, self.now, &mut self.out);
+        let now = self.now;
+        let (led, turn) = &mut self.turn_for(state, job);
+        let JobCoordinator { recovery, ranks, notices, .. } = led;
         let incident = recovery.incident(job, lost, now.ms);
-        let actions = self.health.judge(&incident, registry.quarantine_room(state), state);
+        let actions = turn.health.judge(&incident, turn.registry.quarantine_room(state), state);
         // No machine is quarantined if the job cannot do without it.
-        let planned = [actions, MachineActions::default()].into_iter().find_map(|actions| {
-            Some((plan_rollback(state, job, ranks, registry, lost, &actions.unfit)?, actions))
-        });
+        let planned = [actions, MachineActions::default()]
+            .into_iter()
+            .find_map(|actions| Some((plan_rollback(ranks, lost, &actions.unfit, turn)?, actions)));
         let Some((rollback, actions)) = planned else {
             if should_make_way {
                 let make_way = JobOp::MakeWay { state_bytes: ranks.state_bytes() };
-                return ranks.await_change(out.propose_for_job(job, make_way));
+                return ranks.await_change(turn.out.propose_for_job(job, make_way));
             }
-            return wait_for_workers(job, ranks, registry, notices, now, out);
+            return wait_for_workers(ranks, notices, turn);
         };
         notices.set(Topic::Workers, None);
-        self.health.record(incident, actions, state, now, out);
-        ranks.await_change(out.propose_for_attempt(job, AttemptOp::Rollback(rollback.into())));
+        turn.health.record(incident, actions, state, now, turn.out);
+        ranks.await_change(turn.out.propose_for_attempt(job, AttemptOp::Rollback(rollback.into())));
     }
 }

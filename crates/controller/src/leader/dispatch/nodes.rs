@@ -34,7 +34,8 @@ impl Leader {
                 let name = worker(process.index);
                 let suspect = end.suspects.first().map(|(id, _)| state.job(*id));
                 if let Some(job) = suspect.unwrap_or_else(|| state.holder(&name)) {
-                    self.jobs.touch(job.id).recovery.on_worker_ended(job, name, end, &mut self.out);
+                    let (led, turn) = &mut self.turn_for(state, job);
+                    led.recovery.on_worker_ended(name, end, turn);
                 }
             }
             FromNode::NotStored(pack, why) if let Some(job) = state.job(pack.job) => {
@@ -63,15 +64,8 @@ impl Leader {
                     Printer::Worker(index) => (state.holder(&worker(index)), Some(worker(index))),
                 };
                 if let Some(job) = job {
-                    let led = self.jobs.touch(job.id);
-                    led.transcript.add(
-                        job,
-                        source,
-                        text,
-                        led.driver.conn(),
-                        self.now,
-                        &mut self.out,
-                    );
+                    let (led, turn) = &mut self.turn_for(state, job);
+                    led.transcript.add(source, text, led.driver.conn(), turn);
                 }
                 self.out.tell_node(conn, ToNode::PrintsTaken(number));
             }
@@ -102,10 +96,10 @@ impl Leader {
         let Some(job) = state.job(id).filter(|it| it.drivers.host.as_ref() == Some(machine)) else {
             return;
         };
-        let (led, now, out) = (self.jobs.touch(id), self.now.ms, &mut self.out);
+        let (led, turn) = &mut self.turn_for(state, job);
         match end {
-            Some(end) => led.hosting.on_ended(job, end, &led.driver, &self.registry, now, out),
-            None => led.hosting.on_earlier_success(job, out),
+            Some(end) => led.hosting.on_ended(end, &led.driver, turn),
+            None => led.hosting.on_earlier_success(job, turn.out),
         }
     }
 

@@ -83,8 +83,8 @@ impl Leader {
 
     /// Takes a message from one of a job's present ranks.
     fn on_rank(&mut self, state: &State, job: &Job, assignment: Assignment, message: FromWorker) {
-        let (led, rank, now, out) =
-            (self.jobs.touch(job.id), assignment.rank, self.now, &mut self.out);
+        let (rank, now) = (assignment.rank, self.now);
+        let (led, turn) = &mut self.turn_for(state, job);
         let Some(worker) = job.allocation.get(rank).map(|rank| &rank.info) else { return };
         led.ranks.count(&message);
         match message {
@@ -99,7 +99,7 @@ impl Leader {
             FromWorker::Fetched { position, slices, is_last, .. } => {
                 led.recovery.on_fetched();
                 if let Some(fetching) = led.driver.fetching() {
-                    fetching.on_part(rank, position, slices, is_last, out);
+                    fetching.on_part(rank, position, slices, is_last, turn.out);
                 }
             }
             FromWorker::Offer { position, bytes, .. } => {
@@ -108,15 +108,8 @@ impl Leader {
                 }
             }
             FromWorker::ProbeReply(_, reply) => {
-                let kill = led.recovery.on_probe_reply(
-                    job,
-                    rank,
-                    *reply,
-                    &mut led.notices,
-                    &self.inventory,
-                    now,
-                );
-                self.registry.tell_nodes(out, kill);
+                let kill = led.recovery.on_probe_reply(rank, *reply, &mut led.notices, turn);
+                turn.registry.tell_nodes(turn.out, kill);
             }
             FromWorker::WorkerFault(_, WorkerFault::NotSaved(id, why)) => {
                 let reason = format!("{}: {why}", worker.name);
@@ -126,7 +119,7 @@ impl Leader {
                 }
             }
             FromWorker::WorkerFault(_, fault) => {
-                led.recovery.on_fault(job, rank, fault, &mut led.ranks, out);
+                led.recovery.on_fault(rank, fault, &mut led.ranks, turn);
             }
             FromWorker::Loads(_, mut loads) => {
                 for load in &mut loads.partitions {
@@ -137,11 +130,11 @@ impl Leader {
             }
             FromWorker::LaunchTimes(_, times) => {
                 if let Some(launches) = ghost_zones::review(job, &times) {
-                    out.propose_for_attempt(job, AttemptOp::GhostZones(launches));
+                    turn.out.propose_for_attempt(job, AttemptOp::GhostZones(launches));
                 }
             }
             FromWorker::Stopped(_, position) => {
-                out.propose_for_attempt(job, AttemptOp::Recall(position));
+                turn.out.propose_for_attempt(job, AttemptOp::Recall(position));
             }
             FromWorker::Waits(_, waits) => self.inquiries.on_waits(assignment, waits),
             _ => {} // The others name no assignment.
@@ -179,9 +172,9 @@ impl Leader {
             self.registry.dismiss(worker, held, now, &mut self.out);
         }
         if let Some((job, Assignment { rank, .. })) = holder.zip(assignment) {
-            let led = self.jobs.touch(job.id);
+            let (led, turn) = &mut self.turn_for(state, job);
             led.driver.fetching().into_iter().for_each(|fetching| fetching.on_lost(rank));
-            led.ranks.on_present(job, rank, conn, kept, &self.inventory, &mut self.out);
+            led.ranks.on_present(rank, conn, kept, turn);
         }
     }
 }

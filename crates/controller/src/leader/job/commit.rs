@@ -8,7 +8,7 @@ use stencil_protocol::Position;
 
 use super::Ranks;
 use super::pace::Pacer;
-use crate::leader::{Clock, Output, Proposal};
+use crate::leader::{Clock, Output, Proposal, Turn};
 use crate::state::{Advance, AttemptOp, Job, Unsaved};
 
 /// At most this many commits are proposed and not yet applied. More would only divide the same
@@ -114,34 +114,32 @@ impl Committer {
     /// Commits the finished orders, unless they can wait. `awaited` is the value that the driver waits for.
     pub fn commit(
         &mut self,
-        job: &Job,
         ranks: &mut Ranks,
         awaited: Option<ValueId>,
         expects_patch: bool,
-        now: Clock,
-        out: &mut Output,
+        turn: &mut Turn,
     ) {
+        let Turn { job, now, .. } = *turn;
         let position = ranks.finished();
         let is_awaited = awaited.is_some_and(|value| self.values.contains_key(&value));
         if self.in_flight.len() < COMMITS_IN_FLIGHT_MAX
             && (is_awaited || !self.pacer.can_wait(job, now.us, position))
-            && let Some(advance) = self.advance_to(job, ranks, position, expects_patch, now, out)
+            && let Some(advance) = self.advance_to(ranks, position, expects_patch, turn)
         {
             let commit = AttemptOp::Commit(position, advance);
-            self.in_flight.push_back((out.propose_for_attempt(job, commit), now.us));
+            self.in_flight.push_back((turn.out.propose_for_attempt(job, commit), now.us));
         }
     }
 
     /// What commits the orders before `until`, which are finished. The caller must propose it.
     pub fn advance_to(
         &mut self,
-        job: &Job,
         ranks: &mut Ranks,
         until: Position,
         expects_patch: bool,
-        now: Clock,
-        out: &mut Output,
+        turn: &mut Turn,
     ) -> Option<Advance> {
+        let Turn { job, now, .. } = *turn;
         let batches = job.run.batches_after(self.proposed.max(job.run.committed));
         let reached = batches.take_while(|batch| batch.until <= until).last()?.mark;
         let first_new = self.values_proposed.max(job.history.values_logged());
@@ -149,7 +147,7 @@ impl Committer {
             ranks.raise("a block was finished without its values".into());
             return None;
         }
-        self.log_files(job, reached.record, out);
+        self.log_files(job, reached.record, turn.out);
         let later = self.values.split_off(&reached.value);
         let values = std::mem::replace(&mut self.values, later).into_iter().collect();
         (self.proposed, self.values_proposed) = (until, reached.value);

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use stencil_checkpoint::Inventory;
 use stencil_checkpoint::pages::PageReader;
 use stencil_model::{Iteration, Statement, StatementId, ValueId};
 use stencil_protocol::client::*;
@@ -14,9 +13,9 @@ use super::driver_absence::DriverAbsence;
 use super::fetch::Fetching;
 use super::reading::Reading;
 use super::{Notices, Ranks, Topic};
-use crate::leader::{Clock, Output, Proposal, Registry, limits};
+use crate::leader::{Clock, Output, Proposal, Registry, Turn, limits};
 use crate::state::{Job, JobOp};
-use crate::{Action, ConnId, State, TICK_MS};
+use crate::{Action, ConnId, TICK_MS};
 
 /// Reading stops while this much of a driver's input is not yet logged, or not yet committed.
 const UNLOGGED_BYTES_MAX: usize = 32 << 20;
@@ -97,15 +96,8 @@ impl Driver {
     }
 
     /// Makes this connection the driver's, in place of any other.
-    pub fn attach(
-        &mut self,
-        job: &Job,
-        conn: ConnId,
-        key: RetryKey,
-        registry: &Registry,
-        now: Clock,
-        out: &mut Output,
-    ) {
+    pub fn attach(&mut self, conn: ConnId, key: RetryKey, turn: &mut Turn) {
+        let Turn { job, now, ref mut out, .. } = *turn;
         self.dismiss_if_replaced(job, out);
         if let Some(earlier) = self.session.replace(Session { conn, key, ..Session::default() }) {
             out.close(earlier.conn);
@@ -122,7 +114,7 @@ impl Driver {
             incarnation: job.incarnation,
             driver: job.drivers.newest.clone(),
             past: job.past().into(),
-            builtins: registry.builtins(),
+            builtins: turn.registry.builtins(),
             auto_tiles: job.history.head_structure.schema().auto_tiles().map(<[_]>::to_vec),
             mesh_parts: job.history.head_structure.schema().mesh_parts(),
             timeouts: now.timeouts,
@@ -223,21 +215,15 @@ impl Driver {
     }
 
     /// Serves the driver's request for the record. Returns what to tell it if the page is nowhere.
-    pub fn read_record(
-        &mut self,
-        job: &Job,
-        inventory: &Inventory,
-        registry: &Registry,
-        now: Clock,
-        out: &mut Output,
-    ) -> Option<&'static str> {
+    pub fn read_record(&mut self, turn: &mut Turn) -> Option<&'static str> {
+        let Turn { job, now, .. } = *turn;
         let Session { reading, page_reader, key, .. } = self.session.as_mut()?;
         if reading.is_some() && job.outcome() == Some(&Outcome::Finished) && !job.keeps_record() {
             let key = *key;
-            self.turn_away(key, Refusal::Ended(job.spec.name.clone()), out);
+            self.turn_away(key, Refusal::Ended(job.spec.name.clone()), turn.out);
             return None;
         }
-        reading.take_if(|reading| reading.poll(job, page_reader, inventory, registry, now, out));
+        reading.take_if(|reading| reading.poll(page_reader, turn));
         reading.as_ref()?.is_stuck(now).then_some(
             "the driver waits for a part of the job's record that no connected machine has; bring back \
              the machines that are away. If their disks are lost, this job cannot be continued: resume \
@@ -259,17 +245,11 @@ impl Driver {
     }
 
     /// Suspends the job if its driver is gone, and wakes it when one is back.
-    pub fn review_absence(
-        &mut self,
-        state: &State,
-        job: &Job,
-        can_save: bool,
-        may_release: impl FnOnce() -> bool,
-        now: Clock,
-        out: &mut Output,
-    ) {
-        if let Some(silence_ms) = self.absence.review(job, self.session.is_some(), now, out) {
-            self.absence.suspend(state, job, silence_ms, can_save, may_release(), out);
+    pub fn review_absence(&mut self, can_save: bool, has_lost_state: bool, turn: &mut Turn) {
+        if let Some(silence_ms) = self.absence.review(self.session.is_some(), turn) {
+            let may_release =
+                has_lost_state || turn.inventory.can_restore(&turn.job.checkpoints.manifest);
+            self.absence.suspend(silence_ms, can_save, may_release, turn);
         }
     }
 
@@ -285,15 +265,8 @@ impl Driver {
     }
 
     /// Tells the driver what is new: notices, values, progress and the job's end.
-    pub fn report(
-        &mut self,
-        state: &State,
-        job: &Job,
-        notices: &mut Notices,
-        registry: &Registry,
-        now: Clock,
-        out: &mut Output,
-    ) {
+    pub fn report(&mut self, notices: &mut Notices, turn: &mut Turn) {
+        let Turn { state, job, now, ref mut out, .. } = *turn;
         if job.exports.is_importing {
             let text = "the job waits for its export's record to be read onto three machines";
             notices.set(Topic::Workers, Some(text));
@@ -305,7 +278,8 @@ impl Driver {
         }
         if !session.told_resources && job.allocation.staying().next().is_some() {
             session.told_resources = true;
-            let resources = registry.resources(job.allocation.staying().map(|(_, worker)| worker));
+            let resources =
+                turn.registry.resources(job.allocation.staying().map(|(_, worker)| worker));
             out.tell_driver(session.conn, ToDriver::Resources(resources));
         }
         if let Some(news) = job.files.ledger().news(session.told_files, session.told_files_ms) {

@@ -4,8 +4,7 @@
 use stencil_model::StatementId;
 use stencil_protocol::client::DRIVER_GRACE_DEFAULT_MS;
 
-use crate::State;
-use crate::leader::{Clock, Output, Proposal};
+use crate::leader::{Clock, Output, Proposal, Turn};
 use crate::state::{Job, JobOp, Op, Phase, Stop};
 
 /// Watches one job's driver. A driver that is frozen counts as gone, like one that has hung up.
@@ -42,13 +41,8 @@ impl DriverAbsence {
 
     /// Wakes a suspended job whose driver is there. Returns for how long the driver has been gone, if it
     /// is time to consider suspending the job.
-    pub fn review(
-        &mut self,
-        job: &Job,
-        is_connected: bool,
-        now: Clock,
-        out: &mut Output,
-    ) -> Option<u64> {
+    pub fn review(&mut self, is_connected: bool, turn: &mut Turn) -> Option<u64> {
+        let Turn { job, now, ref mut out, .. } = *turn;
         if job.drivers.key.is_none() && !job.is_held_by_user() || !out.is_applied(self.proposal) {
             return None;
         }
@@ -86,33 +80,21 @@ impl DriverAbsence {
 
     /// Suspends the job, unless that would lose work for no gain. `can_save` says whether a checkpoint
     /// can be expected.
-    pub fn suspend(
-        &mut self,
-        state: &State,
-        job: &Job,
-        silence_ms: u64,
-        can_save: bool,
-        may_release: bool,
-        out: &mut Output,
-    ) {
-        if let Some(fate) = self.fate_of_work(state, job, can_save, may_release) {
+    pub fn suspend(&mut self, silence_ms: u64, can_save: bool, may_release: bool, turn: &mut Turn) {
+        let job = turn.job;
+        if let Some(fate) = self.fate_of_work(can_save, may_release, turn) {
             let reason = match &job.allocation.stop {
                 Some(Stop::ByUser) => format!("a user asked for it; {fate}"),
                 Some(Stop::ToRequeue(why)) => format!("{why}; {fate}"),
                 None => format!("its driver has been gone for {} s; {fate}", silence_ms / 1000),
             };
-            self.proposal = out.propose_for_job(job, JobOp::Suspend { reason });
+            self.proposal = turn.out.propose_for_job(job, JobOp::Suspend { reason });
         }
     }
 
     /// What would become of the job's work if it were suspended now, or `None` if it should not be.
-    fn fate_of_work(
-        &self,
-        state: &State,
-        job: &Job,
-        can_save: bool,
-        may_release: bool,
-    ) -> Option<String> {
+    fn fate_of_work(&self, can_save: bool, may_release: bool, turn: &Turn) -> Option<String> {
+        let Turn { state, job, .. } = *turn;
         let iteration = job.history.base.iteration;
         if !job.is_running() || !job.run.placed {
             return Some("it had nothing on workers".into());

@@ -9,8 +9,7 @@ use stencil_protocol::node::{DriverEnd, DriverRefusal, ToNode};
 use stencil_protocol::status::ScriptState;
 
 use super::Driver;
-use crate::State;
-use crate::leader::{Clock, Output, Proposal, Registry};
+use crate::leader::{Clock, Output, Proposal, Registry, Turn};
 use crate::state::{Job, JobOp, Op};
 
 /// A driver that crashes this often without adding a statement will go on crashing. Kills from
@@ -74,15 +73,8 @@ fn first_variables(job: &Job) -> Option<Variables> {
 
 impl Hosting {
     /// Chooses a machine for the job's driver if it needs one, and has it started there.
-    pub fn review(
-        &mut self,
-        state: &State,
-        job: &Job,
-        driver: &Driver,
-        registry: &mut Registry,
-        now: Clock,
-        out: &mut Output,
-    ) {
+    pub fn review(&mut self, driver: &Driver, turn: &mut Turn) {
+        let Turn { state, job, now, ref mut registry, ref mut out, .. } = *turn;
         let submitted = job.drivers.submitted.as_ref().filter(|_| !job.exports.is_importing);
         let (Some(submitted), now_ms) = (submitted, now.ms) else { return };
         let is_finishing = match job.is_parked() {
@@ -152,15 +144,8 @@ impl Hosting {
     }
 
     /// The driver has ended on the job's host.
-    pub fn on_ended(
-        &mut self,
-        job: &Job,
-        end: DriverEnd,
-        driver: &Driver,
-        registry: &Registry,
-        now_ms: u64,
-        out: &mut Output,
-    ) {
+    pub fn on_ended(&mut self, end: DriverEnd, driver: &Driver, turn: &mut Turn) {
+        let Turn { job, now, ref mut out, .. } = *turn;
         let Some(machine) = job.drivers.host.as_ref() else { return };
         let logged = job.history.head.statement.0;
         let futile = std::mem::replace(&mut self.logged, logged) == logged;
@@ -169,7 +154,8 @@ impl Hosting {
         }
         let is_woken = job.was_parked() && !job.is_parked();
         let has_ended = (job.history.finished && !is_woken) || job.outcome().is_some();
-        if (!has_ended || is_in_epilogue(job)) && self.tries_elsewhere(&end, machine, registry) {
+        if (!has_ended || is_in_epilogue(job)) && self.tries_elsewhere(&end, machine, turn.registry)
+        {
             return;
         }
         if has_ended {
@@ -187,7 +173,7 @@ impl Hosting {
         let is_undone = matches!(end, DriverEnd::Refused(DriverRefusal::Undone, ..));
         self.futile_runs =
             u32::from(has_crashed || is_undone) + if futile { self.futile_runs } else { 0 };
-        self.not_before_ms = now_ms + (RESTART_MS << self.futile_runs.min(4));
+        self.not_before_ms = now.ms + (RESTART_MS << self.futile_runs.min(4));
         // The end of a driver that has been replaced by hand is no verdict on the job.
         let key = job.drivers.key;
         let is_replaced =
@@ -210,7 +196,7 @@ impl Hosting {
             ),
             DriverEnd::NoRoom => {
                 self.must_move = true;
-                self.crowded.insert(machine.clone(), now_ms);
+                self.crowded.insert(machine.clone(), now.ms);
                 return;
             }
             _ => return,

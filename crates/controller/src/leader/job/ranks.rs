@@ -11,7 +11,7 @@ use stencil_protocol::worker::{Entry, Grant, Join, Order, Report, Secured, ToWor
 use stencil_protocol::{Assignment, Attempt, Position, RankId, encoded_len};
 
 use crate::ConnId;
-use crate::leader::{Output, Proposal, Registry};
+use crate::leader::{Output, Proposal, Turn};
 use crate::state::{Batch, Job};
 
 /// Grants go down the reduction tree from this many ranks on. With fewer, its hops take longer than
@@ -188,24 +188,17 @@ impl Ranks {
 
     /// Takes in the job's new ranks, and sends its new batches. A batch without common orders costs
     /// only its own ranks.
-    pub fn follow_state(
-        &mut self,
-        job: &Job,
-        registry: &Registry,
-        inventory: &Inventory,
-        relay_from: Option<usize>,
-        now_ms: u64,
-        out: &mut Output,
-    ) {
+    pub fn follow_state(&mut self, turn: &mut Turn) {
+        let Turn { job, now, relay_from, ref mut out, .. } = *turn;
         let allocation = &job.allocation;
         for (id, rank) in allocation.iter_from(std::mem::replace(&mut self.next, allocation.next)) {
-            let conn = registry.session(&rank.info);
+            let conn = turn.registry.session(&rank.info);
             self.views.insert(
                 id,
                 RankView { conn, granted_max: self.inherited_end, ..RankView::default() },
             );
             if conn.is_none() {
-                self.absent.insert(id, Absence { since_ms: now_ms, hung_up: false });
+                self.absent.insert(id, Absence { since_ms: now.ms, hung_up: false });
             }
         }
         for batch in job.run.batches_after(self.dispatched) {
@@ -232,7 +225,7 @@ impl Ranks {
         if std::mem::replace(&mut self.recalled, recalled) < recalled {
             allocation.iter().for_each(|(id, _)| self.send_recall(job, id, out));
         }
-        self.admit_some(job, inventory, out);
+        self.admit_some(job, turn.inventory, out);
     }
 
     /// Sends a batch of blocks to the root alone, if every rank has all before it and knows its place
@@ -267,24 +260,19 @@ impl Ranks {
     }
 
     /// Repeats the relayed grants to all, if they are late.
-    pub fn review_relayed(
-        &mut self,
-        job: &Job,
-        relay_from: Option<usize>,
-        now_ms: u64,
-        out: &mut Output,
-    ) {
-        let (finished, waited_ms) = (self.finished(), now_ms - self.progress.1);
+    pub fn review_relayed(&mut self, turn: &mut Turn) {
+        let Turn { job, now, relay_from, .. } = *turn;
+        let (finished, waited_ms) = (self.finished(), now.ms - self.progress.1);
         if self.progress.0 < finished {
-            (self.progress, self.last_wait_ms) = ((finished, now_ms), waited_ms);
+            (self.progress, self.last_wait_ms) = ((finished, now.ms), waited_ms);
         } else if self.owed.is_empty() {
-            self.progress.1 = now_ms;
+            self.progress.1 = now.ms;
         } else if self.has_relayed && waited_ms > RELAY_PATIENCE_MS + self.last_wait_ms {
             let most = REPEATS_FACTOR.saturating_mul(relay_from.unwrap_or(RELAY_RANKS_MIN));
             let late = self.views.iter().filter(|(_, view)| view.relayed_from.is_some());
             let late = Vec::from_iter(late.map(|(&id, _)| id).take(most));
             self.has_relayed = late.len() == most;
-            late.into_iter().for_each(|id| self.repeat_relayed(job, id, out));
+            late.into_iter().for_each(|id| self.repeat_relayed(job, id, turn.out));
         }
     }
 
@@ -340,13 +328,12 @@ impl Ranks {
     /// A rank has a new session. If it has kept its assignment, `granted` is the end of its grants.
     pub fn on_present(
         &mut self,
-        job: &Job,
         rank: RankId,
         conn: ConnId,
         granted: Option<Position>,
-        inventory: &Inventory,
-        out: &mut Output,
+        turn: &mut Turn,
     ) {
+        let job = turn.job;
         let Some(view) = self.views.get_mut(&rank) else { return };
         // Grants that no leader of this log gave come from a history that it has lost.
         let is_astray = granted > view.granted_max;
@@ -354,7 +341,7 @@ impl Ranks {
         self.absent.remove(&rank);
         match job.allocation.get(rank).filter(|_| is_astray) {
             Some(rank) => self.raise(format!("{} lost its place", rank.info.name)),
-            None => self.catch_up(job, rank, inventory, out),
+            None => self.catch_up(job, rank, turn.inventory, turn.out),
         }
     }
 

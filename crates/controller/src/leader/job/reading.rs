@@ -1,13 +1,12 @@
 //! Serves a job's record to a driver that is run again.
 
 use bytes::Bytes;
-use stencil_checkpoint::Inventory;
 use stencil_checkpoint::pages::PageReader;
 use stencil_protocol::PackId;
 use stencil_protocol::client::ToDriver;
 
 use crate::ConnId;
-use crate::leader::{Clock, Output, Registry};
+use crate::leader::{Clock, Output, Turn};
 use crate::state::Job;
 
 /// A driver's request for the record from some offset on, until it is answered.
@@ -24,15 +23,8 @@ impl Reading {
     }
 
     /// Answers it from the controllers' own pages, or else asks a store. Says if it is answered.
-    pub fn poll(
-        &mut self,
-        job: &Job,
-        reader: &mut PageReader,
-        inventory: &Inventory,
-        registry: &Registry,
-        now: Clock,
-        out: &mut Output,
-    ) -> bool {
+    pub fn poll(&mut self, reader: &mut PageReader, turn: &mut Turn) -> bool {
+        let Turn { job, now, ref mut out, .. } = *turn;
         let record = &job.history.record;
         if self.offset >= record.len() {
             self.reachable_ms = now.ms;
@@ -44,9 +36,9 @@ impl Reading {
         {
             // The driver is fetching this answer again.
             self.reachable_ms = now.ms;
-        } else if let Some(order) = reader.poll(self.page(job), inventory, now.ms) {
+        } else if let Some(order) = reader.poll(self.page(job), turn.inventory, now.ms) {
             self.reachable_ms = now.ms;
-            registry.tell_nodes(out, [order]);
+            turn.registry.tell_nodes(out, [order]);
         }
         false
     }

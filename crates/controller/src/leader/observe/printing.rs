@@ -9,7 +9,7 @@ use stencil_protocol::client::ToDriver;
 use stencil_protocol::status::{LOG_RECORD_MARK, Printed};
 
 use crate::ConnId;
-use crate::leader::{Clock, Output};
+use crate::leader::{Clock, Turn};
 use crate::state::Job;
 
 const KEPT_BYTES_MAX: usize = 1 << 20;
@@ -85,13 +85,12 @@ impl Transcript {
     /// Keeps what a worker or else the driver has printed, and passes a worker's lines on to the driver.
     pub fn add(
         &mut self,
-        job: &Job,
         worker: Option<WorkerName>,
         text: String,
         driver: Option<ConnId>,
-        now: Clock,
-        out: &mut Output,
+        turn: &mut Turn,
     ) {
+        let Turn { job, now, ref mut out, .. } = *turn;
         if let (Some(worker), Some(driver)) = (&worker, driver)
             && let Some(lines) = for_driver(job, &worker.to_string(), &text)
             && let Some(lines) = self.ration(lines, text.len() as u64, now.ms)

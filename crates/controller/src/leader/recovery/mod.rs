@@ -14,7 +14,6 @@ mod watchdog;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_checkpoint::Inventory;
 use stencil_model::Failure;
 use stencil_protocol::node::{ToNode, WorkerEnd};
 use stencil_protocol::words::list;
@@ -29,7 +28,7 @@ use self::watchdog::Watchdog;
 use super::health::Incident;
 use super::job::{Notices, Ranks, Topic};
 use super::tolerances::Tolerances;
-use super::{Clock, Output, Proposal, Registry};
+use super::{Proposal, Turn};
 use crate::state::{AttemptOp, Job, JobOp, TaskTimes};
 
 /// How long a node is given to replace a worker that ended. The new one has the data at hand.
@@ -96,12 +95,12 @@ impl Recovery {
 
     pub fn on_fault(
         &mut self,
-        job: &Job,
         rank: RankId,
         fault: WorkerFault,
         ranks: &mut Ranks,
-        out: &mut Output,
+        turn: &mut Turn,
     ) {
+        let Turn { job, ref mut out, .. } = *turn;
         let name = |id| job.allocation.get(id).map(|rank| &rank.info.name);
         let Some(worker) = name(rank) else { return };
         match fault {
@@ -134,13 +133,8 @@ impl Recovery {
         }
     }
 
-    pub fn on_worker_ended(
-        &mut self,
-        job: &Job,
-        name: WorkerName,
-        end: WorkerEnd,
-        out: &mut Output,
-    ) {
+    pub fn on_worker_ended(&mut self, name: WorkerName, end: WorkerEnd, turn: &mut Turn) {
+        let Turn { job, ref mut out, .. } = *turn;
         let places: Vec<_> =
             end.suspects.into_iter().filter(|s| s.0 == job.id).map(|s| s.1).collect();
         let (is_rank, worker) = (job.allocation.id_of(&name).is_some(), name.clone());
@@ -173,13 +167,12 @@ impl Recovery {
     /// Returns an order to restart the rank's worker, if the reply shows that one of its tasks is stuck.
     pub fn on_probe_reply(
         &mut self,
-        job: &Job,
         rank: RankId,
         reply: ProbeReply,
         notices: &mut Notices,
-        inventory: &Inventory,
-        now: Clock,
+        turn: &Turn,
     ) -> Option<(MachineName, ToNode)> {
+        let Turn { job, now, .. } = *turn;
         self.overruns.on_probe_reply(rank, &reply, now.ms);
         self.watchdog.on_reply(rank, reply, job.allocation.iter().len());
         let tolerances = Tolerances::new(now.timeouts);
@@ -187,7 +180,7 @@ impl Recovery {
             notices.set(Topic::FirstLaunch, Some(&text));
         }
         let may_restart = || {
-            self.is_thwarted = !inventory.can_restore(&job.checkpoints.manifest);
+            self.is_thwarted = !turn.inventory.can_restore(&job.checkpoints.manifest);
             !self.is_thwarted
         };
         let reason = self.overruns.judge(rank, tolerances, may_restart)?;
@@ -200,13 +193,11 @@ impl Recovery {
     /// Returns orders to restart the workers that keep their connections, but answer no probe.
     pub fn probe_if_stalled(
         &mut self,
-        job: &Job,
         ranks: &mut Ranks,
         fetch: Option<Position>,
-        inventory: &Inventory,
-        now: Clock,
-        out: &mut Output,
+        turn: &mut Turn,
     ) -> Vec<(MachineName, ToNode)> {
+        let Turn { job, now, ref mut out, .. } = *turn;
         let round_ms = Tolerances::new(now.timeouts).probe_every_ms;
         // While the leader knows of a reason for delay, there is nothing to find out.
         let awaited = if ranks.is_sound() { [ranks.watermark(), fetch] } else { [None; 2] };
@@ -221,7 +212,7 @@ impl Recovery {
         let is_mute = |(rank, _): &(RankId, _)| self.watchdog.is_mute(*rank, self.futile_attempts);
         let mut mute = Vec::from_iter(job.allocation.iter().filter(is_mute));
         if hang.is_some() || !mute.is_empty() {
-            self.is_thwarted = !inventory.can_restore(&job.checkpoints.manifest);
+            self.is_thwarted = !turn.inventory.can_restore(&job.checkpoints.manifest);
         }
         if let Some((iteration, reason)) = hang.filter(|_| !self.is_thwarted) {
             out.propose_for_attempt(job, AttemptOp::Hung(iteration, reason));
@@ -262,21 +253,15 @@ impl Recovery {
     }
 
     /// Nothing is decided until the rollback is proposed: a rank that returns by then is kept.
-    pub fn poll(
-        &mut self,
-        job: &Job,
-        ranks: &Ranks,
-        registry: &Registry,
-        now: Clock,
-        out: &Output,
-    ) -> Need {
+    pub fn poll(&mut self, ranks: &Ranks, turn: &Turn) -> Need {
+        let Turn { job, now, .. } = *turn;
         if job.run.committed_mark.statement == job.history.base.statement {
             self.idle_ms = now.wall_ms;
         }
-        if now.ms < self.next_try_ms || ranks.is_changing(out) {
+        if now.ms < self.next_try_ms || ranks.is_changing(turn.out) {
             return Need::Time;
         }
-        let lost = self.lost_ranks(job, ranks, registry, now);
+        let lost = self.lost_ranks(ranks, turn);
         if lost.is_empty() && ranks.fault().is_none() {
             (self.since_ms, self.rescue) = (None, None);
             return Need::Nothing;
@@ -292,12 +277,12 @@ impl Recovery {
         // Waiting a little longer may show that this rank is lost too, or bring its replacement.
         let is_in_doubt = |(id, worker): (RankId, &WorkerInfo)| {
             let is_quiet =
-                registry.quiet_ms(&worker.name.machine, now.ms) >= now.timeouts.overdue_ms();
+                turn.registry.quiet_ms(&worker.name.machine, now.ms) >= now.timeouts.overdue_ms();
             if !lost.contains_key(&id) {
                 return is_quiet || ranks.absent().contains_key(&id);
             }
-            registry.node_conn(&worker.name.machine).is_some()
-                && registry.usable(&worker.name).is_none()
+            turn.registry.node_conn(&worker.name.machine).is_some()
+                && turn.registry.usable(&worker.name).is_none()
                 && waited_ms < RESTART_MS
                 && !is_quiet
         };
@@ -313,32 +298,27 @@ impl Recovery {
     /// takes the job back to an earlier checkpoint, or says which machines it waits for.
     pub fn has_checkpoint(
         &mut self,
-        job: &Job,
         is_checked: bool,
-        inventory: &Inventory,
         notices: &mut Notices,
-        now: Clock,
-        out: &mut Output,
+        turn: &mut Turn,
     ) -> bool {
+        let Turn { job, now, .. } = *turn;
         self.next_try_ms = now.ms + RETRY_MS;
-        if self
-            .rescue
-            .as_ref()
-            .is_some_and(|it| it.is_worthwhile(job, self.idle_ms, inventory, now))
-        {
+        if self.rescue.as_ref().is_some_and(|it| it.is_worthwhile(self.idle_ms, turn)) {
             return false;
         }
         let manifest = &job.checkpoints.manifest;
-        let needed = inventory.needed(manifest);
+        let needed = turn.inventory.needed(manifest);
         let is_readable = needed.is_empty();
         let is_known = is_readable || now.has_heard_all();
         if is_known
             && !is_readable
             && job.can_fall_back(is_checked)
-            && manifest.of_fallback().is_some_and(|it| inventory.can_restore(&it))
+            && manifest.of_fallback().is_some_and(|it| turn.inventory.can_restore(&it))
         {
-            if out.is_applied(self.waiting) {
-                self.waiting = out.propose_for_attempt(job, AttemptOp::FallBack { is_checked });
+            if turn.out.is_applied(self.waiting) {
+                self.waiting =
+                    turn.out.propose_for_attempt(job, AttemptOp::FallBack { is_checked });
             }
             return false;
         }
@@ -353,8 +333,8 @@ impl Recovery {
             );
         }
         notices.set(Topic::Machines, (is_known && !is_readable).then_some(&text));
-        if is_known && needed != job.waiting && out.is_applied(self.waiting) {
-            self.waiting = out.propose_for_job(job, JobOp::Wait(needed));
+        if is_known && needed != job.waiting && turn.out.is_applied(self.waiting) {
+            self.waiting = turn.out.propose_for_job(job, JobOp::Wait(needed));
         }
         is_readable
     }
@@ -376,13 +356,8 @@ impl Recovery {
     }
 
     /// The absent ranks that are not expected back, with what became of each.
-    fn lost_ranks(
-        &self,
-        job: &Job,
-        ranks: &Ranks,
-        registry: &Registry,
-        now: Clock,
-    ) -> BTreeMap<RankId, String> {
+    fn lost_ranks(&self, ranks: &Ranks, turn: &Turn) -> BTreeMap<RankId, String> {
+        let Turn { job, now, ref registry, .. } = *turn;
         let fates = ranks.absent().iter().filter_map(|(&id, absence)| {
             let worker = &job.allocation.get(id)?.info;
             let name = &worker.name;

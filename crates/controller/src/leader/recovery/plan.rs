@@ -10,7 +10,7 @@ use stencil_protocol::{JobId, MachineName, RankId};
 use crate::State;
 use crate::leader::cluster::memory_admission::{arrange, fill_vacancies, largest_share};
 use crate::leader::job::{Notices, Ranks, Topic};
-use crate::leader::{Clock, Output, Registry};
+use crate::leader::{Registry, Turn};
 use crate::state::{Job, JobOp, Rollback};
 
 /// Replaces the ranks that are `lost`, or are on `unfit` machines. A rank's place goes to its own
@@ -18,13 +18,12 @@ use crate::state::{Job, JobOp, Rollback};
 ///
 /// Returns `None` if the workers that are left could not hold the job's state.
 pub fn plan_rollback(
-    state: &State,
-    job: &Job,
     ranks: &Ranks,
-    registry: &Registry,
     lost: &BTreeMap<RankId, String>,
     unfit: &BTreeMap<MachineName, String>,
+    turn: &Turn,
 ) -> Option<Rollback> {
+    let Turn { state, job, ref registry, .. } = *turn;
     let suits = |machine: &_| !unfit.contains_key(machine) && !job.unlike.contains_key(machine);
     let is_fit = |it: &&WorkerInfo| {
         suits(&it.name.machine) && !state.excluded.contains_key(&it.name.machine)
@@ -102,20 +101,14 @@ pub fn could_go_on(
 }
 
 /// Tells the driver that the job lacks workers, or fails the job if no machine suits its kernels.
-pub fn wait_for_workers(
-    job: &Job,
-    ranks: &mut Ranks,
-    registry: &Registry,
-    notices: &mut Notices,
-    now: Clock,
-    out: &mut Output,
-) {
+pub fn wait_for_workers(ranks: &mut Ranks, notices: &mut Notices, turn: &mut Turn) {
+    let Turn { job, now, .. } = *turn;
     // A new leader has not heard of a machine that is down, but that one may return.
     let (unlike, held) = (&job.unlike, job.allocation.iter().map(|(_, it)| &it.info.name.machine));
     if let Some(failure) = unlike.values().next().filter(|_| now.has_heard_all())
-        && registry.machines().chain(held).all(|it| unlike.contains_key(it))
+        && turn.registry.machines().chain(held).all(|it| unlike.contains_key(it))
     {
-        return ranks.await_change(out.propose_for_job(job, JobOp::Fail(failure.clone())));
+        return ranks.await_change(turn.out.propose_for_job(job, JobOp::Fail(failure.clone())));
     }
     let mut text =
         "the job waits for workers, since too few are left to hold it; add a machine".to_owned();

@@ -3,11 +3,10 @@
 //! This only chooses when to roll back. The checkpoint is acknowledged as any other is, and a rollback
 //! always goes to an acknowledged one. So a wrong guess here costs time, and nothing else.
 
-use stencil_checkpoint::Inventory;
 use stencil_model::PartitionId;
 use stencil_protocol::RankId;
 
-use crate::leader::Clock;
+use crate::leader::Turn;
 use crate::leader::job::Ranks;
 use crate::state::Job;
 
@@ -41,17 +40,12 @@ impl Rescue {
 
     /// Whether the checkpoint can be finished in less time than its work would take to repeat. That
     /// work began no earlier than `idle_ms`, by the wall clock.
-    pub fn is_worthwhile(
-        &self,
-        job: &Job,
-        idle_ms: u64,
-        inventory: &Inventory,
-        now: Clock,
-    ) -> bool {
+    pub fn is_worthwhile(&self, idle_ms: u64, turn: &Turn) -> bool {
+        let Turn { job, now, .. } = *turn;
         let checkpoints = &job.checkpoints;
         // A new leader has yet to learn where the copies are.
         let shortfall = match now.has_heard_all() {
-            true => inventory.shortfall(&checkpoints.manifest, &self.orphans),
+            true => turn.inventory.shortfall(&checkpoints.manifest, &self.orphans),
             false => Some(0.0),
         };
         checkpoints.pending.as_ref().zip(shortfall).is_some_and(|(pending, shortfall)| {

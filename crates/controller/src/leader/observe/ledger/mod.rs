@@ -12,9 +12,9 @@ use split::{Baseline, Effort, Window};
 use stencil_protocol::worker::Report;
 use stencil_protocol::{Attempt, CoreTime, Position, RankId};
 
+use crate::leader::Turn;
 use crate::leader::job::Ranks;
-use crate::leader::{Clock, Output};
-use crate::state::{Job, JobOp};
+use crate::state::JobOp;
 
 const WINDOW_US: u64 = 1_000_000;
 /// A window that is open for this long has had most of its task time reported.
@@ -174,15 +174,8 @@ impl Ledger {
 
     /// Call it whenever the job has had news. `has_advanced` says whether the attempt has committed a
     /// statement, and `is_held` whether it waits for a checkpoint.
-    pub fn update(
-        &mut self,
-        job: &Job,
-        ranks: &Ranks,
-        has_advanced: bool,
-        is_held: bool,
-        now: Clock,
-        out: &mut Output,
-    ) {
+    pub fn update(&mut self, ranks: &Ranks, has_advanced: bool, is_held: bool, turn: &mut Turn) {
+        let Turn { job, now, .. } = *turn;
         let (run, attempt) = (&job.run, ranks.attempt());
         let spare_cores = job.allocation.spare_cores();
         let seen = Seen {
@@ -229,7 +222,7 @@ impl Ledger {
             // A successor estimates only what came after the last entry.
             if self.unseen == 0 && now.ms >= self.logged_ms + LOG_EVERY_MS {
                 self.logged_ms = now.ms;
-                out.propose_for_job(job, JobOp::Account(Box::new(self.closed)));
+                turn.out.propose_for_job(job, JobOp::Account(Box::new(self.closed)));
             }
         }
     }
