@@ -49,15 +49,31 @@ The product has about 2,500 fewer lines. Thirteen bugs left the list, and two jo
 Tiny kernels that open a file are still several times slower than those that open none. No network file system was tried.
 
 **So the rule missed the bar that we set for it,** which was twelve bugs ended, and every refusal before any harm. It was kept all the same, because the product was at its limit of 110,000 lines,
-and the work on sick machines, saves and shared clusters could not have landed without this deletion. Undoing is in commit de666aec. Repeated rows in an appended text file are the price that should be removed first.
+and the work on sick machines, saves and shared clusters could not have landed without this deletion. Undoing is in commit de666aec. Repeated rows in an appended text file were the price that had to be removed first.
+
+## Meeting the bar
+
+| Change | What it ends |
+|---|---|
+| [Each row is added once](rows-once.md) | "Appended rows repeat" after a rollback, "Late lines in a log", and the rest of "Log that is held open". "Rerun repeats a change to a file" is gone for rows that a rerun repeats exactly |
+| A task's draft can stand for a whole folder that it clears with `shutil.rmtree` | The refusal of `to_zarr(mode="w")` in a second run or a resume |
+| The script may save over a file that it read only as it started | The refusal at the end of a second run |
+
+The last of these, and the reruns' part of the first, are held back for their lines, in the branch `bugs-whole`. With them, twelve of the thirteen bugs are gone by our own count, one of them only for exact rows. No independent tester has counted again.
+
+Both late refusals now run, since neither could be made earlier. A first run cannot tell `if exists(restart): load` from `if not exists(result): compute`, and a first `to_zarr` finds nothing to remove.
+A restart file's rerun is refused, as at de666aec, if the driver dies between the save and the job's end. That costs only the choice between the two versions.
+The removal of a folder is announced by Python's `shutil.rmtree`, and is not inferred from the calls. By its first `unlink` a task has listed the old folder, and a replay would list another.
+
+The audit once checked that no rollback passes a `job.wait()`. That protected inputs which the script changed after a wait. Such a change is now refused and a wait saves nothing, so the check has no promise left, and stays deleted.
 
 ## What users lose
 
 Added records, databases, direct access and writable mappings across steps; replacing or deleting an input while the job runs; reading a log in the job;
-and listing the folder to which tasks write. Logs repeat lines after a rollback, where most were cut back. No example, and no script of the guide, needed a change.
+and listing the folder to which tasks write. No example, and no script of the guide, needed a change.
 
 Three refusals come after the change, though in the first run: [the manual lists them](../docs/files.md#the-rule-for-files). The size of a file that a task looks at and then replaces
-can differ in a replay, which undoing got right. And a woken task can add to a log that it has open, which the gates stopped unless a buffer was full.
+can differ in a replay, which undoing got right.
 
 ## Wrong guesses
 

@@ -56,7 +56,4 @@ and one of its refusals comes only at a resume. So it does not meet all the cond
 
 Their tests are in `test_habits_with_files.py`. Two tests in `test_rollback_of_files.py` expected repeats in a log that each task closes, and now expect each line once.
 
-## What to try next
-
-- Let a task's draft stand for a whole folder that it empties and fills again, which is what Zarr does.
-- Warn as soon as a script reads a file that its earlier run wrote inside its job.
+Repeated rows, the Zarr store and the restart file [were mended later](one-rule-for-files.md#meeting-the-bar).

@@ -783,3 +783,5 @@ So a case that a file says remains may have ended, and a script that it names in
 - [Five tests searched all of pytest's objects in each step](tests-search-all-of-pytest.md)
 - [`stencil why` blamed an MPI rank that only waited](why-blames-a-waiting-rank.md)
 - [A task met another copy's set-up call halfway](task-meets-a-set-up-halfway.md)
+- [A rerun was refused once Python had cached a package's bytecode](rerun-with-cached-bytecode.md)
+- [One slow restart point delayed exports](slow-point-delays-exports.md)

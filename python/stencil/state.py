@@ -7,6 +7,7 @@ import math
 import os
 import time
 import warnings
+from collections import deque
 from collections.abc import Iterator
 from types import FrameType, SimpleNamespace
 from typing import Any, NoReturn
@@ -27,6 +28,8 @@ _PERIOD_S = 0.25
 _COST_SHARE = 0.02
 # Waits for disks and for background work may take this share of the driver's time.
 _WAIT_SHARE = 0.1
+# A point that is slower than so many before it may be chance, and counts as the slowest of those.
+_POINTS_COMPARED = 8
 
 
 class State(SimpleNamespace):
@@ -57,6 +60,7 @@ class _Pacer:
         self._job = job
         self._start_s, self._first = time.monotonic(), job.iteration
         self._next_step, self._next_s = 0, 0.0
+        self._periods_s = deque([0.0], maxlen=_POINTS_COMPARED)
         # For tests: points fall on the same steps in every run. It is off by default, since nothing
         # then bounds their cost or the time between them (journal/quick-ci.md).
         self._is_by_step = os.environ.get("STENCIL_POINTS_BY_STEP") == "1"
@@ -71,7 +75,9 @@ class _Pacer:
             return
         now_s = time.monotonic()
         worked_s = now_s - began_s - waited_s
-        period_s = max(_PERIOD_S, worked_s / _COST_SHARE, waited_s / _WAIT_SHARE)
+        wanted_s = max(worked_s / _COST_SHARE, waited_s / _WAIT_SHARE)
+        period_s = max(_PERIOD_S, min(wanted_s, max(self._periods_s)))
+        self._periods_s.append(wanted_s)
         rate = max(self._job.committed - self._first, 0) / max(now_s - self._start_s, period_s)
         self._next_step, self._next_s = step + max(1, int(rate * period_s)), now_s + 4 * period_s
 

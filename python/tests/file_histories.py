@@ -104,14 +104,9 @@ def run_serially(seed: int) -> list[int]:
     return sums
 
 
-def files_in(folder: Path) -> dict[str, tuple[int, object]]:
-    """The lines of a log may repeat."""
-
-    def contents(file: Path) -> object:
-        return {*file.read_text().split()} if file.name == "log" else file.read_bytes()
-
+def files_in(folder: Path) -> dict[str, tuple[int, bytes | None]]:
     return {
-        str(it.relative_to(folder)): (it.stat().st_mode, it.is_file() and contents(it))
+        str(it.relative_to(folder)): (it.stat().st_mode, it.read_bytes() if it.is_file() else None)
         for it in (folder / "tiles").rglob("*")
     }
 

@@ -97,6 +97,8 @@ def outcomes(folder, where, option):
 @pytest.fixture(params=["script", "package"])
 def in_package(request, tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"), prepend=os.pathsep)
+    # The first driver then compiles the package, and the others find its bytecode.
+    monkeypatch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
     return request.param == "package"
 
 

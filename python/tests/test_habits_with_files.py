@@ -1,14 +1,16 @@
 """Habits of ordinary scripts under the rule for files."""
 
 import os
+import shutil
 import struct
 from pathlib import Path
 from typing import Any
 
 import pytest
+import xarray
 from support import Cluster
 from test_driver_files import drive  # noqa: F401
-from test_rule_for_scripts import script
+from test_rule_for_scripts import script, survive
 from test_rule_for_tasks import put, run, shell
 from test_skipped_effects import Drive
 from test_task_files import harmed, in_own_folder, lose_workers  # noqa: F401
@@ -71,3 +73,56 @@ def test_so_may_a_script(drive: Drive, tmp_path: Path, how: str) -> None:  # noq
     assert "which is not text" in drive(how, text, code=1 + 2 * (how == "run"))[1]
     assert (tmp_path / "series").stat().st_size == 8
     assert drive(how, script("put('log', step, 'a')"))[0] == "0"
+
+
+def replace_stores(step: int) -> None:
+    for name in "latest.zarr", f"{step}.zarr":
+        data = xarray.Dataset({f"u{step}": ("x", [step])})
+        data.to_zarr(name, mode="w", consolidated=False)
+
+
+def stored() -> dict[str, list[str]]:
+    found = {it: xarray.load_dataset(it, engine="zarr", consolidated=False) for it in os.listdir()}
+    return {name: [f"{it}={data[it].item()}" for it in data] for name, data in found.items()}
+
+
+STORES = {f"{it}.zarr": [f"u{it}={it}"] for it in range(3)} | {"latest.zarr": ["u2=2"]}
+
+
+def test_a_task_may_replace_a_zarr_store(venue: dict[str, Any]) -> None:
+    for _ in range(2):
+        run(replace_stores, **venue)
+        assert stored() == STORES
+    assert not [*Path().rglob(".stencil*")]
+
+
+def test_so_may_its_replay(harmed: Cluster) -> None:  # noqa: F811
+    for _ in range(2):
+        run(
+            replace_stores,
+            lambda job, it: it == 1 and lose_workers(harmed, job),
+            cluster=harmed.folder,
+        )
+        assert stored() == STORES
+
+
+def test_and_its_resume(drive: Drive, cluster: Cluster, tmp_path: Path) -> None:  # noqa: F811
+    before = """import xarray
+def dump(step):
+    xarray.Dataset({"u": ("x", [step])}).to_zarr(f"{step}.zarr", mode="w", consolidated=False)"""
+    answer = "*[xarray.open_zarr(f'{it}.zarr', consolidated=False).u.values[0] for it in range(5)]"
+    text = script("job.launch(dump, step)", before, answer)
+    assert survive(drive, cluster, tmp_path, "run", text) == "0 0 1 2 3 4"
+
+
+@pytest.mark.parametrize("step_of_read", [0, 1])
+def test_but_not_one_that_the_job_has_read(venue: dict[str, Any], step_of_read: int) -> None:
+    def deed(step: int) -> None:
+        step == step_of_read and Path("old/inner/a").read_text()
+        if step == 1:
+            shutil.rmtree("old"), os.mkdir("old")
+
+    os.makedirs("old/inner"), put("old/inner/a", 1)
+    with pytest.raises(stencil.JobFailed, match="old/inner/a`, which the job has read"):
+        run(deed, **venue)
+    assert Path("old/inner/a").read_text() == "1\n"

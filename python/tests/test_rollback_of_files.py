@@ -1,4 +1,4 @@
-"""A rollback repeats the lines of logs and loses none, and a lost task changes no other file."""
+"""A rollback neither repeats nor loses the lines of logs, and a lost task changes no file."""
 
 import functools
 import os
@@ -78,9 +78,6 @@ int unbuffered(stencil_task *task) { static FILE *file; return add(&file, _IONBF
 }
 
 
-LATE_LINES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Late lines in a log")
-
-
 class Lab:
     """Opens jobs that save only when they must, and harms them."""
 
@@ -127,17 +124,19 @@ def test_a_draft_goes_although_the_replay_uses_no_file(lab: Lab) -> None:
 
 
 @pytest.mark.parametrize("how", ["reopened", "kept", "buffered", "unbuffered", "in_fortran"])
-def test_a_log_has_every_line_of_every_run(lab: Lab, native: Any, how: str) -> None:
+def test_a_log_ends_as_in_a_serial_run(lab: Lab, native: Any, how: str) -> None:
     log = functools.cache(lambda: open("log", "a"))  # noqa: SIM115
     in_python = {"reopened": append, "kept": lambda task: print(task.iteration, file=log())}
     with lab.open() as job:
         launch = (in_python[how], TASK) if how in in_python else (getattr(native, how), lab.u)
         for step in job.steps(6):
             job.launch(*launch)
+            if step == 2:
+                with unobserved():
+                    assert Path("log").read_text().split() == [*"012"]
             if step in (1, 4):
                 lab.roll_back()
-    repeated = "" if how == "reopened" else "01" + "01234"
-    assert Path("log").read_text().split() == [*repeated, *"012345"]
+    assert Path("log").read_text().split() == [*"012345"]
 
 
 def test_the_script_and_another_program_keep_their_way_to_a_log(lab: Lab) -> None:
@@ -159,7 +158,7 @@ def test_the_script_and_another_program_keep_their_way_to_a_log(lab: Lab) -> Non
             job.launch(add)
         own.write("later")
         program.communicate(b"later")
-    assert [Path(it).read_text() for it in ("own", "other")] == ["task\ntask\nlater"] * 2
+    assert [Path(it).read_text() for it in ("own", "other")] == ["task\nlater"] * 2
 
 
 def test_a_line_stays_that_a_program_adds_in_the_midst_of_a_task(lab: Lab) -> None:
@@ -196,7 +195,7 @@ def test_no_rollback_empties_a_folder_that_the_script_has_listed(lab: Lab) -> No
     [
         "is_late",
         "is_late_with_open_file",
-        pytest.param("is_late_with_open_log", marks=LATE_LINES),
+        "is_late_with_open_log",
         "is_late_with_descriptor",
         "is_late_with_much",
         "is_late_with_mapping",

@@ -47,3 +47,20 @@ def test_dear_ones_take_only_their_share(
     monkeypatch.delenv("STENCIL_POINTS_BY_STEP")
     spent_s = len(points(monkeypatch, 100_000, 0.01, cost_s, wait_s)) * (cost_s + wait_s)
     assert spent_s / (1000 + spent_s) == pytest.approx(share, rel=0.2)
+
+
+@pytest.mark.parametrize("waits", [False, True])
+@pytest.mark.parametrize("slow", [0, 5])
+def test_one_slow_point_does_not_delay_the_next(
+    monkeypatch: pytest.MonkeyPatch, slow: int, waits: bool
+) -> None:
+    monkeypatch.delenv("STENCIL_POINTS_BY_STEP")
+    clock = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s)
+    monkeypatch.setattr(state, "time", clock)
+    job: Any = SimpleNamespace(iteration=0, committed=0, _recorder=None)
+    pacer = state._Pacer(job)
+    for step in range(slow + 1):
+        began_s, clock.now_s = clock.now_s + 1, clock.now_s + 1 + 2 * (step == slow)
+        pacer.on_point(step, began_s, (clock.now_s - began_s) * waits)
+    clock.now_s += 1
+    assert pacer.is_due(slow)

@@ -2,8 +2,10 @@
 // and to find those that a task leaves open.
 #include "internal.h"
 
+#include <stdio_ext.h>
 #include <sys/mman.h>
 #include <sys/uio.h>
+#include <time.h>
 
 // Linux's default limit. Only the pages that are used take any memory.
 enum { DESCRIPTORS_MAX = 1 << 20, PAGE_LENGTH = 256 };
@@ -38,7 +40,9 @@ static struct descriptor *make_entry(int file) {
 
 static void forget(int file) {
     struct descriptor *it = find(file);
-    if (it && !is_borrowing_memory()) it->state = UNTRACKED;
+    if (!it || is_borrowing_memory()) return;
+    if (it->spare) syscall(SYS_close, it->spare);
+    it->state = UNTRACKED;
 }
 
 struct descriptor *track(int file, enum state state) {
@@ -125,7 +129,53 @@ static bool may_write(int file) {
     return note_update(file, it, is_whole ? EMPTY : UPDATE);
 }
 
-static bool may_use(int file) { return may_read(file) && may_write(file); }
+// Makes a descriptor lead where `other` does, and closes that.
+static void take_over(int file, int other) {
+    syscall(SYS_dup3, other, file, syscall(SYS_fcntl, file, F_GETFD) & FD_CLOEXEC ? O_CLOEXEC : 0);
+    syscall(SYS_close, other);
+}
+
+// Has a log's descriptor discard what it is given, or lead to the log again.
+static void set_muted(int file, struct descriptor *it, bool is_muted) {
+    if (is_muted && !it->spare) {
+        int spare = syscall(SYS_fcntl, file, F_DUPFD_CLOEXEC, 3);
+        // Another of the task's threads may have muted it meanwhile.
+        if (spare < 0 || !__sync_bool_compare_and_swap(&it->spare, 0, spare))
+            return (void)syscall(SYS_close, spare);
+        take_over(file, syscall(SYS_openat, AT_FDCWD, "/dev/null", O_RDWR | O_APPEND | O_CLOEXEC));
+    } else if (!is_muted && it->spare) {
+        take_over(file, __atomic_exchange_n(&it->spare, 0, __ATOMIC_SEQ_CST));
+    }
+}
+
+// A task may have been paused, and replaced meanwhile. So an answer lasts only so long.
+enum { ANSWER_AGE_MAX_MS = 100 };
+
+// Call it before a write. It mutes the log of a task that is lost, or whose lines are there already.
+static void before_adding(int file) {
+    struct descriptor *it = find(file);
+    if (!it || it->state != LOG || it->owner != current_owner() || !is_observer_required()) return;
+    int saved = errno;
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    int64_t now_ms = now.tv_sec * 1000 + now.tv_nsec / 1000000;
+    if (now_ms - it->asked_ms < ANSWER_AGE_MAX_MS || is_borrowing_memory()) return;
+    struct path path;
+    int log = it->spare ? it->spare : file;
+    if (is_current(log, it) && path_of_descriptor(log, &path))
+        set_muted(file, it, is_denied(ADDING, path.text));
+    it->asked_ms = now_ms;
+    errno = saved;
+}
+
+static bool may_add(int file) { return may_write(file) && (before_adding(file), true); }
+
+// A duplicate of a muted descriptor would stay muted in later tasks.
+static bool may_use(int file) {
+    struct descriptor *it = find(file);
+    if (it && it->spare && !is_borrowing_memory()) set_muted(file, it, false), it->asked_ms = 0;
+    return may_read(file) && may_write(file);
+}
 
 // Even a log is updated if its length is set.
 static bool may_resize(int file) {
@@ -136,8 +186,8 @@ static bool may_resize(int file) {
 #define CHECKED(type, name, check, arguments, ...) \
     REPLACE(type, name, __VA_ARGS__) { return check ? ORIGINAL(name) arguments : -1; }
 #define READER(name, ...) CHECKED(ssize_t, name, may_read(file), __VA_ARGS__)
-#define WRITER(name, ...) CHECKED(ssize_t, name, may_write(file), __VA_ARGS__)
-#define COPIER(name, ...) CHECKED(ssize_t, name, may_read(from) && may_write(file), __VA_ARGS__)
+#define WRITER(name, ...) CHECKED(ssize_t, name, may_add(file), __VA_ARGS__)
+#define COPIER(name, ...) CHECKED(ssize_t, name, may_read(from) && may_add(file), __VA_ARGS__)
 
 READER(read, (file, data, length), int file, void *data, size_t length)
 READER(__read_chk, (file, data, length, room), int file, void *data, size_t length, size_t room)
@@ -256,17 +306,47 @@ REPLACE(int, close, int file) {
     return ORIGINAL(close)(file);
 }
 
+// A stream writes its buffer by calls that cannot be replaced, so the calls that fill it are.
+#define STREAM_WRITER(type, name, arguments, ...) \
+    REPLACE(type, name, __VA_ARGS__) { return before_adding(stream->_fileno), ORIGINAL(name) arguments; }
+STREAM_WRITER(int, fputc, (letter, stream), int letter, FILE *stream)
+STREAM_WRITER(int, putc, (letter, stream), int letter, FILE *stream)
+STREAM_WRITER(int, fputs, (text, stream), const char *text, FILE *stream)
+STREAM_WRITER(size_t, fwrite, (items, size, count, stream), const void *items, size_t size,
+              size_t count, FILE *stream)
+STREAM_WRITER(int, vfprintf, (stream, format, rest), FILE *stream, const char *format, va_list rest)
+STREAM_WRITER(int, __vfprintf_chk, (stream, level, format, rest), FILE *stream, int level,
+              const char *format, va_list rest)
+
+#define PRINTER(name, call, ...)                         \
+    REPLACE(int, name, FILE *stream, __VA_ARGS__, ...) { \
+        va_list rest;                                    \
+        va_start(rest, format);                          \
+        int count = call;                                \
+        va_end(rest);                                    \
+        return count;                                    \
+    }
+PRINTER(fprintf, replaced_vfprintf(stream, format, rest), const char *format)
+PRINTER(__fprintf_chk, replaced___vfprintf_chk(stream, level, format, rest), int level,
+        const char *format)
+
+static void before_flushing(FILE *stream) {
+    if (stream && find(stream->_fileno) && __fpending(stream)) before_adding(stream->_fileno);
+}
+
+REPLACE(int, fflush, FILE *stream) { return before_flushing(stream), ORIGINAL(fflush)(stream); }
+
 REPLACE(int, fclose, FILE *stream) {
-    int saved = errno;
-    forget(fileno(stream));
-    errno = saved;
+    before_flushing(stream);
+    forget(stream->_fileno);
     return ORIGINAL(fclose)(stream);
 }
 
 // Whether the log is new, or has been added to since the last time.
 static bool has_news(int file, struct descriptor *it) {
     off_t offset = syscall(SYS_lseek, file, 0L, SEEK_CUR);
-    bool is_news = !it->is_reported || offset != it->reported_offset;
+    bool is_news = !it->is_reported || it->asked_ms || offset != it->reported_offset;
+    it->asked_ms = 0;
     it->is_reported = true;
     it->reported_offset = offset;
     return is_news;
@@ -278,10 +358,11 @@ EXPORT uint64_t stencil_paths_report_open_files(void) {
     uint64_t newest_log = 0;
     for (int file = 0; file < tracked_end; file++) {
         struct descriptor *it = find(file);
-        if (!it || it->owner != current_owner() || !is_current(file, it)) continue;
-        if (it->stream) fflush(it->stream);
+        if (!it || it->owner != current_owner() || !is_current(it->spare ?: file, it)) continue;
+        if (it->stream) replaced_fflush(it->stream);
         // A flush of all units leaves out those that `newunit` has given.
         if (it->flush_units) it->flush_units(&it->unit);
+        set_muted(file, it, false);
         if (it->state == LOG && it->opening > newest_log) newest_log = it->opening;
         // A unit that is unwritten even now is an input. Anything else may hide a buffer.
         if (it->state == UNWRITTEN && it->flush_units) continue;

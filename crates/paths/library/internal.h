@@ -69,6 +69,7 @@ enum kind {
     SIGNALLED = 'K',
     HELD = 'H',
     HELD_LOG = 'L',
+    ADDING = 'A',
     MAPPED = 'M',
     MESSAGE = 'C',
 };
@@ -96,6 +97,8 @@ bool is_borrowing_memory(void);
 bool note(enum kind kind, int folder, const char **path, struct path *room);
 // Tells the observer something, and returns whether it has heard.
 bool tell(enum kind kind, const char *text);
+// The same, but returns whether it has heard and said no.
+bool is_denied(enum kind kind, const char *text);
 // Whether no change may be made without it, as in a cluster's task.
 bool is_observer_required(void);
 bool path_of_descriptor(int file, struct path *path);
@@ -125,6 +128,10 @@ struct descriptor {
     dev_t device;
     ino_t inode;
     off_t first_length, reported_offset;
+    // When this task last asked whether it may add to the log, or zero.
+    int64_t asked_ms;
+    // While it may not, the descriptor leads to `/dev/null`, and this one to the log.
+    int spare;
     FILE *stream;
     void (*flush_units)(const int *);
     int unit;

@@ -170,6 +170,10 @@ static int send_text(enum kind kind, const char *text, size_t length) {
 
 bool tell(enum kind kind, const char *text) { return !send_text(kind, text, strlen(text)); }
 
+bool is_denied(enum kind kind, const char *text) {
+    return send_text(kind, text, strlen(text)) == ENOMSG;
+}
+
 struct thread_start {
     void *(*function)(void *);
     void *argument;

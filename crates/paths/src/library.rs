@@ -149,6 +149,13 @@ pub fn set_paused(is_paused: bool) -> bool {
     Functions::loaded().is_some_and(|it| (it.set_paused)(is_paused))
 }
 
+/// Hides this thread's calls during `action`.
+pub fn unobserved<T>(action: impl FnOnce() -> T) -> T {
+    let (was_paused, result) = (set_paused(true), action());
+    set_paused(was_paused);
+    result
+}
+
 /// Sends this thread's observer a [`Notice::Message`](crate::Notice::Message), even if the thread
 /// is paused. Returns whether there is one, and it has answered yes.
 pub fn send(message: &[u8]) -> bool {

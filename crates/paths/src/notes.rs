@@ -8,6 +8,7 @@ use std::os::unix::fs::{DirBuilderExt, symlink};
 use std::path::{Path, PathBuf};
 
 use crate::stores::name_for;
+use crate::unobserved;
 
 /// The kind of note by which a job's tasks and its script say where they have first read a path.
 pub const READ: &str = "read";
@@ -27,9 +28,7 @@ pub fn check_log(path: &Path) -> Result<bool, String> {
     let is_packed = ["gz", "bz2", "xz"].iter().any(|it| path.extension() == Some(it.as_ref()));
     let mut head = Vec::new();
     if !is_packed && path.is_file() {
-        let was_paused = crate::set_paused(true);
-        _ = fs::File::open(path).and_then(|it| it.take(HEAD_BYTES).read_to_end(&mut head));
-        crate::set_paused(was_paused);
+        _ = unobserved(|| fs::File::open(path)?.take(HEAD_BYTES).read_to_end(&mut head));
     }
     if !is_text(&head) {
         return Err(format!(
@@ -54,9 +53,7 @@ pub fn trim_torn_end(path: &Path) {
         let is_torn = kept < tail.len() && is_text(&tail[..kept]);
         if is_torn { file.set_len(start + kept as u64) } else { io::Result::Ok(()) }
     };
-    let was_paused = crate::set_paused(true);
-    _ = path.is_file().then(trim);
-    crate::set_paused(was_paused);
+    _ = unobserved(|| path.is_file().then(trim));
 }
 
 /// Text in any 8-bit encoding has no control bytes but those from bell to return, and escape.

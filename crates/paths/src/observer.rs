@@ -42,7 +42,8 @@ pub trait Handler: Send + 'static {
         false
     }
 
-    /// Hears a notice from the process `pid`. The result matters only for a [`Notice::Message`].
+    /// Hears a notice from the process `pid`. The result matters only for a [`Notice::Message`] and
+    /// a [`Notice::Adding`].
     fn on_notice(&mut self, _notice: Notice<'_>, _pid: u32) -> bool {
         false
     }
@@ -184,7 +185,9 @@ fn answer(
         Some(Message::Notice(notice)) => {
             starts.on_notice(notice);
             match (handler.on_notice(notice, pid), notice) {
-                (false, Notice::Message(_)) => Answer::Deny(Errno::NOMSG.raw_os_error()),
+                (false, Notice::Message(_) | Notice::Adding(_)) => {
+                    Answer::Deny(Errno::NOMSG.raw_os_error())
+                }
                 _ => Answer::Proceed,
             }
         }

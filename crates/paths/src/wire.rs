@@ -101,6 +101,8 @@ pub enum Notice<'a> {
     Held(&'a Path),
     /// A log is still open, and is new or has been added to since the last such notice.
     HeldLog(&'a Path),
+    /// A cluster's task is about to write to an open log. If the handler says no, that is discarded.
+    Adding(&'a Path),
     /// A file is about to be mapped so that writes to memory change it.
     Mapped(&'a Path),
     /// A relative path is used in a working directory under `/proc`, where nothing can be found.
@@ -144,6 +146,7 @@ impl<'a> Message<'a> {
             b'F' => Notice::Child(str::from_utf8(text).ok()?.parse().ok()?),
             b'H' => Notice::Held(as_path(text)),
             b'L' => Notice::HeldLog(as_path(text)),
+            b'A' => Notice::Adding(as_path(text)),
             b'M' => Notice::Mapped(as_path(text)),
             b'C' => Notice::Message(text),
             _ => return RawCall::decode(kind, text).map(Self::Call),

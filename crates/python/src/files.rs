@@ -18,7 +18,7 @@ use stencil_client::{
 use stencil_model::files::Version;
 use stencil_paths::{
     Access, Answer, Call, Gate, Handler, Observer, Reading, Versions, is_exempt, resolve,
-    set_paused,
+    set_paused, unobserved,
 };
 
 use crate::aside::Aside;
@@ -409,12 +409,6 @@ impl<G: DerefMut> DerefMut for Unobserved<G> {
     fn deref_mut(&mut self) -> &mut G::Target {
         &mut self.guard
     }
-}
-
-/// Runs `action`, whose uses of files are Stencil's own.
-fn unobserved<T>(action: impl FnOnce() -> T) -> T {
-    let _unobserved = Unobserved::new(());
-    action()
 }
 
 impl Files {

@@ -222,60 +222,32 @@ impl Host {
         let request: Request<'_> = self.mailbox.read().map_err(broken)?;
         Ok(PyBytes::new(py, request.code))
     }
+}
 
-    /// [`stencil_paths::report_to`].
-    #[staticmethod]
-    fn report_paths_to(address: &str) -> bool {
-        stencil_paths::report_to(address)
-    }
+/// Gives `Host` a static method for each of these expressions.
+macro_rules! static_methods {
+    ($($name:ident($($argument:ident: $kind:ty),*) -> $result:ty = $body:expr;)*) => {
+        #[pymethods]
+        impl Host {$(
+            #[staticmethod]
+            fn $name($($argument: $kind),*) -> $result { $body }
+        )*}
+    };
+}
 
-    /// [`stencil_paths::set_paused`].
-    #[staticmethod]
-    fn pause_notes(is_paused: bool) -> bool {
-        stencil_paths::set_paused(is_paused)
-    }
-
-    /// [`stencil_paths::report_open_files`].
-    #[staticmethod]
-    fn report_open_files() {
-        stencil_paths::report_open_files();
-    }
-
-    /// [`stencil_paths::newest_log`].
-    #[staticmethod]
-    fn newest_log() -> u64 {
-        stencil_paths::newest_log()
-    }
-
-    #[staticmethod]
-    fn declare_paths(paths: Vec<OsString>, is_read_only: bool) {
+static_methods! {
+    report_paths_to(address: &str) -> bool = stencil_paths::report_to(address);
+    pause_notes(is_paused: bool) -> bool = stencil_paths::set_paused(is_paused);
+    report_open_files() -> u64 = stencil_paths::report_open_files();
+    newest_log() -> u64 = stencil_paths::newest_log();
+    declare_paths(paths: Vec<OsString>, is_read_only: bool) -> bool =
         FileRequest::Uses { paths, is_read_only }.send();
-    }
-
-    #[staticmethod]
-    fn exempt_folder(folder: OsString) {
-        FileRequest::Exempt(folder).send();
-    }
-
-    #[staticmethod]
-    fn lack_folder(why: String) {
-        FileRequest::LackFolder(why).send();
-    }
-
-    #[staticmethod]
-    fn begin_set_up(number: u64) {
-        FileRequest::BeginSetUp(number).send();
-    }
-
-    #[staticmethod]
-    fn end_set_up() {
-        FileRequest::EndSetUp.send();
-    }
-
-    #[staticmethod]
-    fn set_trial(is_trial: bool) -> bool {
-        FileRequest::SetTrial(is_trial).send()
-    }
+    clear_folder(folder: OsString) -> bool = FileRequest::Clear(folder).send();
+    exempt_folder(folder: OsString) -> bool = FileRequest::Exempt(folder).send();
+    lack_folder(why: String) -> bool = FileRequest::LackFolder(why).send();
+    begin_set_up(number: u64) -> bool = FileRequest::BeginSetUp(number).send();
+    end_set_up() -> bool = FileRequest::EndSetUp.send();
+    set_trial(is_trial: bool) -> bool = FileRequest::SetTrial(is_trial).send();
 }
 
 impl Views {

@@ -146,6 +146,11 @@ impl Job {
         blocking(|| call(job).inspect_err(note_end))
     }
 
+    /// Makes a call that neither waits nor fails.
+    fn at_once<T>(&self, call: impl FnOnce(&mut client::Job) -> T) -> PyResult<T> {
+        Ok(call(&mut self.driver()?.job))
+    }
+
     /// Makes no call in the middle of another, as from a signal's handler or a kernel that is checked.
     /// Nor does it repeat the error with which the job has ended.
     fn call_if_free(
@@ -187,41 +192,9 @@ impl Job {
         Ok(())
     }
 
-    fn id(&self) -> PyResult<Option<u64>> {
-        Ok(self.driver()?.job.id().map(|id| id.0))
-    }
-
-    fn incarnation(&self) -> PyResult<Option<u64>> {
-        Ok(self.driver()?.job.incarnation().map(|it| it.0))
-    }
-
     fn driver_number(&self) -> PyResult<Vec<u64>> {
         let driver = self.call(client::Job::driver_number)?;
         Ok([vec![driver.series, driver.number], driver.earlier_series].concat())
-    }
-
-    fn confirm_driver(&self) -> PyResult<()> {
-        self.call(client::Job::confirm_driver)
-    }
-
-    fn is_next_recorded(&self) -> PyResult<bool> {
-        self.call(client::Job::is_next_recorded)
-    }
-
-    fn partitions(&self) -> PyResult<Vec<u32>> {
-        Ok(self.driver()?.job.structure().partitions().iter().map(|id| id.0).collect())
-    }
-
-    fn iteration(&self) -> PyResult<u64> {
-        Ok(self.driver()?.job.iteration().0)
-    }
-
-    fn is_catching_up(&self) -> PyResult<bool> {
-        Ok(self.driver()?.job.is_catching_up())
-    }
-
-    fn is_in_loop(&self) -> PyResult<bool> {
-        Ok(self.driver()?.job.is_in_loop())
     }
 
     /// The committed and the expected iterations, and whether the job has ended. Any thread may ask.
@@ -244,10 +217,6 @@ impl Job {
         let cells_max = client::TileCellsMax::of(is_compiled);
         let sea = mask.map_or(client::Sea::Share(1.0), client::Sea::Cells);
         Ok(self.call(|job| job.auto_tiles(&shape, width, sea, cells_max))?.tiles)
-    }
-
-    fn auto_parts(&self, faces: u64, numbers: &str) -> PyResult<u32> {
-        self.call(|job| job.auto_parts(faces, numbers))
     }
 
     fn grid(
@@ -294,18 +263,6 @@ impl Job {
         })
     }
 
-    fn confine(&self, topology: Topology, count: u32, foreign: Vec<u32>) -> PyResult<()> {
-        self.call(|job| job.confine(topology.0, count, partitions(foreign)))
-    }
-
-    fn graph(&self) -> PyResult<Topology> {
-        self.call(client::Job::graph).map(Topology)
-    }
-
-    fn gather(&self) -> PyResult<Topology> {
-        self.call(|job| job.topology(stencil_model::Topology::Gather)).map(Topology)
-    }
-
     /// Takes how many cells each partition owns, and each sender, reader and list of `u32` indices.
     fn index_lists(
         &self,
@@ -345,10 +302,6 @@ impl Job {
     fn hint_costs(&self, costs: Vec<(u32, f64)>) -> PyResult<()> {
         let costs = costs.into_iter().map(|(id, cost)| (PartitionId(id), cost));
         self.call(|job| job.hint_costs(costs))
-    }
-
-    fn subset(&self, ids: Vec<u32>) -> PyResult<Subset> {
-        self.call(|job| job.subset(partitions(ids))).map(Subset)
     }
 
     fn tiled(
@@ -401,18 +354,10 @@ impl Job {
         self.field(named, shape.map_or(Layout::List(dtype), |shape| Layout::Array { dtype, shape }))
     }
 
-    fn messages(&self, name: &str) -> PyResult<Field> {
-        self.call(|job| job.field(name, Layout::Messages)).map(Field)
-    }
-
     /// Keeps `piece` with the job, unless it is there already, and returns its hash.
     fn ship<'py>(&self, py: Python<'py>, piece: &[u8]) -> PyResult<Bound<'py, PyBytes>> {
         let hash = self.call(|job| job.ship(Bytes::copy_from_slice(piece)))?;
         Ok(PyBytes::new(py, &hash.0))
-    }
-
-    fn has_piece(&self, piece: &[u8]) -> PyResult<bool> {
-        Ok(self.driver()?.job.has_shipped(piece))
     }
 
     /// The pieces that describe the job's first driver.
@@ -420,10 +365,6 @@ impl Job {
         let driver = self.driver()?;
         let code = driver.job.structure().schema().code.values();
         Ok(code.filter(|it| it.starts_with(NOTE)).map(|it| it.to_vec()).collect())
-    }
-
-    fn discard(&self, hashes: Vec<[u8; 32]>) -> PyResult<()> {
-        self.call(|job| job.discard(hashes.into_iter().map(CodeHash).collect()))
     }
 
     /// Discards the pieces of all snapshots so far. Kernels' sources, kept files and marks stay.
@@ -492,14 +433,6 @@ impl Job {
         Ok((number(py, known)?, scalar.has_overflowed()))
     }
 
-    fn would_stall(&self, value: Value) -> PyResult<bool> {
-        Ok(self.driver()?.job.would_stall(value.0))
-    }
-
-    fn is_known(&self, value: Value) -> PyResult<bool> {
-        self.call(|job| job.is_known(value.0))
-    }
-
     fn next_random_stream(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
         match self.call(client::Job::next_random_stream)? {
             client::Param::Literal(number) => number.u64().into_py_any(py),
@@ -510,10 +443,6 @@ impl Job {
     fn variable(&self, initial: Object<'_>) -> PyResult<Variable> {
         let initial = operand(&initial)?;
         self.call(|job| job.variable(initial)).map(Variable)
-    }
-
-    fn get(&self, variable: Variable) -> PyResult<Value> {
-        self.call(|job| job.get(variable.0)).map(Value)
     }
 
     fn assign(&self, variable: Variable, to: Object<'_>) -> PyResult<()> {
@@ -585,15 +514,6 @@ impl Job {
         Ok(labels.collect())
     }
 
-    fn is_before_exported_loop(&self) -> PyResult<bool> {
-        Ok(self.driver()?.job.is_before_exported_loop())
-    }
-
-    fn begin_after_export(&self, name: String) -> PyResult<()> {
-        self.driver()?.job.begin_after_export(name);
-        Ok(())
-    }
-
     /// Whether the driver is setting up a job whose export was cut at a restart point.
     fn is_before_restart_point(&self) -> PyResult<bool> {
         let job = &self.driver()?.job;
@@ -609,10 +529,6 @@ impl Job {
         Ok(Bookmark(self.driver()?.job.bookmark(client::Scope(scope))))
     }
 
-    fn rewind(&self, bookmark: &Bookmark) -> PyResult<()> {
-        self.call(|job| job.rewind(&bookmark.0))
-    }
-
     fn block_fingerprint(&self) -> PyResult<(u32, u32)> {
         let fingerprint = self.driver()?.job.block_fingerprint();
         Ok((fingerprint.code, fingerprint.data))
@@ -621,10 +537,6 @@ impl Job {
     #[staticmethod]
     fn pow_fingerprint() -> u64 {
         stencil_model::Arithmetic::pow_fingerprint()
-    }
-
-    fn skippable_scope(&self) -> PyResult<u64> {
-        Ok(self.driver()?.job.skippable_scope().map_or(0, |scope| scope.0))
     }
 
     fn break_if(&self, scope: u64, condition: Object<'_>) -> PyResult<()> {
@@ -642,10 +554,6 @@ impl Job {
     fn end_repeat(&self, done: Object<'_>, max_rounds: u32) -> PyResult<()> {
         let done = operand(&done)?;
         self.call(|job| job.end_repeat(done, max_rounds))
-    }
-
-    fn end_iteration(&self) -> PyResult<()> {
-        self.call(client::Job::end_iteration)
     }
 
     fn upload(&self, field: Field, pieces: Vec<(u32, PyBackedBytes)>) -> PyResult<()> {
@@ -697,31 +605,6 @@ impl Job {
         Ok(pieces.into_iter().map(|(id, piece)| (id.0, PyBytes::new(py, &piece))).collect())
     }
 
-    fn wait(&self) -> PyResult<()> {
-        self.call(client::Job::wait)
-    }
-
-    fn note_difference(&self, text: String) -> PyResult<()> {
-        self.driver()?.job.note_difference(text);
-        Ok(())
-    }
-
-    fn is_open_block_recorded(&self) -> PyResult<bool> {
-        self.call(client::Job::is_open_block_recorded)
-    }
-
-    fn wait_for_issued(&self) -> PyResult<()> {
-        self.call(client::Job::wait_for_issued)
-    }
-
-    fn wait_for_writers(&self) -> PyResult<()> {
-        self.call(client::Job::wait_for_writers)
-    }
-
-    fn wait_for_files(&self) -> PyResult<()> {
-        self.call(client::Job::wait_for_files)
-    }
-
     fn watch_files(
         &self,
         files: &files::Files,
@@ -747,14 +630,6 @@ impl Job {
         tenure.map_or(Ok(()), |tenure| files.add_fence(name, tenure, place, results))
     }
 
-    fn may_be_repeating(&self) -> PyResult<bool> {
-        Ok(self.driver()?.job.may_be_repeating())
-    }
-
-    fn note_restorable(&self, path: String) -> PyResult<()> {
-        self.call(|job| job.note_restorable(path))
-    }
-
     fn before_file_use(&self, path: &str, access: &str) -> PyResult<()> {
         let access = files::access(access)?;
         self.call_if_free(|job| job.before_file_use(path, access))
@@ -764,37 +639,8 @@ impl Job {
         self.call_if_free(|job| job.before_program(is_observed))
     }
 
-    fn note_output(&self, folder: String) -> PyResult<()> {
-        self.driver()?.job.note_output(folder);
-        Ok(())
-    }
-
     fn note_what_tasks_left(&self, files: &files::Files) -> PyResult<()> {
         self.call(|job| Ok(job.left_by_earlier_tasks())).map(|left| files.add_left(left))
-    }
-
-    fn missing_results(&self) -> PyResult<Vec<String>> {
-        self.call(client::Job::missing_results)
-    }
-
-    fn is_read_by_tasks(&self, path: &str) -> PyResult<bool> {
-        Ok(self.driver()?.job.is_read_by_tasks(path))
-    }
-
-    fn is_changed_by_tasks(&self, path: &str) -> PyResult<bool> {
-        Ok(self.driver()?.job.is_changed_by_tasks(path))
-    }
-
-    fn refuse(&self, why: String) -> PyResult<()> {
-        self.call(|job| job.refuse(why))
-    }
-
-    fn store_answers(&self) -> PyResult<bool> {
-        self.call(client::Job::store_answers)
-    }
-
-    fn finish(&self) -> PyResult<()> {
-        self.call(client::Job::finish)
     }
 
     /// Stops driving. With a reason, the job fails unless it has ended. Says if it is known to have.
@@ -807,6 +653,68 @@ impl Job {
             has_ended
         }))
     }
+}
+
+/// Gives Python these methods of the client's job, each through the function `$how`. One that must
+/// convert its arguments or its result has a closure.
+macro_rules! forward {
+    (@first $first:expr, $($other:expr,)?) => { $first };
+    ($how:ident: $($name:ident($($argument:ident: $kind:ty),*) $(-> $result:ty)? $(= $call:expr)?;)*) => {
+        #[pymethods]
+        #[allow(unused_parens)]
+        impl Job {$(
+            fn $name(&self, $($argument: $kind),*) -> PyResult<($($result)?)> {
+                self.$how(forward!(@first $($call,)? |job| job.$name($($argument),*),))
+            }
+        )*}
+    };
+}
+
+forward! { call:
+    confirm_driver();
+    is_next_recorded() -> bool;
+    auto_parts(faces: u64, numbers: &str) -> u32;
+    end_iteration();
+    wait();
+    is_open_block_recorded() -> bool;
+    wait_for_issued();
+    wait_for_writers();
+    wait_for_files();
+    note_restorable(path: String);
+    missing_results() -> Vec<String>;
+    refuse(why: String);
+    store_answers() -> bool;
+    finish();
+    confine(topology: Topology, count: u32, foreign: Vec<u32>) -> () =
+        |job| job.confine(topology.0, count, partitions(foreign));
+    graph() -> Topology = |job| job.graph().map(Topology);
+    gather() -> Topology = |job| job.topology(stencil_model::Topology::Gather).map(Topology);
+    subset(ids: Vec<u32>) -> Subset = |job| job.subset(partitions(ids)).map(Subset);
+    messages(name: &str) -> Field = |job| job.field(name, Layout::Messages).map(Field);
+    discard(hashes: Vec<[u8; 32]>) -> () =
+        |job| job.discard(hashes.into_iter().map(CodeHash).collect());
+    is_known(value: Value) -> bool = |job| job.is_known(value.0);
+    get(variable: Variable) -> Value = |job| job.get(variable.0).map(Value);
+    rewind(bookmark: &Bookmark) -> () = |job| job.rewind(&bookmark.0);
+}
+
+forward! { at_once:
+    is_catching_up() -> bool;
+    is_in_loop() -> bool;
+    is_before_exported_loop() -> bool;
+    begin_after_export(name: String);
+    note_difference(text: String);
+    may_be_repeating() -> bool;
+    note_output(folder: String);
+    is_read_by_tasks(path: &str) -> bool;
+    is_changed_by_tasks(path: &str) -> bool;
+    id() -> Option<u64> = |job| job.id().map(|id| id.0);
+    incarnation() -> Option<u64> = |job| job.incarnation().map(|it| it.0);
+    partitions() -> Vec<u32> = |job| job.structure().partitions().iter().map(|id| id.0).collect();
+    iteration() -> u64 = |job| job.iteration().0;
+    has_piece(piece: &[u8]) -> bool = |job| job.has_shipped(piece);
+    would_stall(value: Value) -> bool = |job| job.would_stall(value.0);
+    skippable_scope() -> u64 = |job| job.skippable_scope().map_or(0, |scope| scope.0);
 }
 
 fn driver_state(data: &[u8], scalars: &[Object<'_>]) -> PyResult<client::DriverState> {

@@ -257,6 +257,7 @@ def main(serve: Callable[[_native.Host, Labelled], None] = serve) -> None:
     if not _native.Host.report_paths_to(*observer):
         sys.exit(f"{sys.executable} ignores LD_PRELOAD, so the files of kernels cannot be noted")
     noting.hide_imports()
+    noting.announce_cleared_folders()
     faulthandler.enable(2)
     host = _native.Host(mailbox, map_arena(arena))
     host.follow_worker(open_files.close)

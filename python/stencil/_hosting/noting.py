@@ -5,6 +5,7 @@ import functools
 import inspect
 import linecache
 import os
+import shutil
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
@@ -70,6 +71,18 @@ def exempt_caches() -> None:
 def _exempt(folder: str) -> None:
     if os.path.commonpath([folder, os.getcwd()]) != folder:
         Host.exempt_folder(folder)
+
+
+def announce_cleared_folders() -> None:
+    """Lets a task remove a folder and make it anew, as Zarr does to replace a store."""
+
+    @functools.wraps(plain := shutil.rmtree)
+    def rmtree(path: Path, *arguments: Any, **options: Any) -> None:
+        if options.get("dir_fd") is None:
+            Host.clear_folder(os.path.abspath(os.fsdecode(path)))
+        plain(path, *arguments, **options)
+
+    shutil.rmtree = rmtree  # type: ignore[assignment]
 
 
 def hide_imports() -> None:

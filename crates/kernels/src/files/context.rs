@@ -26,6 +26,10 @@ pub const MISSED: &str = "missed";
 const FILLED: &str = "filled";
 /// A task has left the path open as a log.
 pub const HELD: &str = "held";
+/// A worker asks the leader again before a change if its answer is older, since it may have been
+/// paused meanwhile. That keeps a lost task from adding to a log, or from making a folder. The
+/// preloaded library keeps the worker's answer about a log for as long again.
+pub const ANSWER_AGE_MAX: Duration = Duration::from_millis(100);
 const REMEMBERED_MAX: usize = 1 << 16;
 
 /// Waits for the leader to say whether a task's attempt is its job's current one. A yes was true at
@@ -44,10 +48,12 @@ pub struct JobFiles {
     /// The folders in which libraries keep caches. They are exempt.
     pub caches: Mutex<BTreeSet<PathBuf>>,
     pub exported_results: Mutex<ExportedResults>,
-    /// Whether a task has written a draft, which a rollback may lose.
+    /// Whether a task has written a draft or kept a log open, either of which a rollback may lose.
     pub has_drafts: AtomicBool,
     /// The place before which tasks were committed when this attempt began.
     committed: AtomicU64,
+    /// When it began here.
+    began: Mutex<Option<Instant>>,
     /// The attempt that the leader has last called current, and when it was asked.
     confirmed: Mutex<Option<(u32, Instant)>>,
     /// The uses that this attempt has noted.
@@ -59,6 +65,7 @@ pub struct JobFiles {
 impl JobFiles {
     pub fn begin_attempt(&self, committed: u64) {
         self.committed.store(committed, Relaxed);
+        *self.began.lock() = Some(Instant::now());
         self.noted.lock().clear();
     }
 
@@ -110,9 +117,23 @@ impl Context {
         Ok(())
     }
 
+    /// Waits until no task of an earlier attempt still relies on a yes.
+    pub fn outwait_earlier_attempts(&self) {
+        let age = self.job.began.lock().map_or(Duration::ZERO, |it| it.elapsed());
+        std::thread::sleep((2 * ANSWER_AGE_MAX).saturating_sub(age));
+    }
+
+    pub fn remembers(&self, kind: &'static str, path: &Path) -> bool {
+        self.job.noted.lock().contains(&(kind, path.into()))
+    }
+
+    pub fn committed(&self) -> u64 {
+        self.job.committed.load(Relaxed)
+    }
+
     /// Whether an earlier run of the task has published its files, so that this one need not.
     pub fn is_committed(&self) -> bool {
-        self.lineage().is_some_and(|it| it.serial.block < self.job.committed.load(Relaxed))
+        self.lineage().is_some_and(|it| it.serial.block < self.committed())
     }
 
     pub fn on_draft(&self) {
@@ -145,18 +166,22 @@ impl Context {
 
     /// The place in a note, unless its task has been undone and may never run again.
     fn holding(&self, note: &Note) -> Option<[u64; 3]> {
-        let committed = self.job.committed.load(Relaxed);
+        let committed = self.committed();
         note.get().filter(|it| it[0] < committed || [self.place()[2], OF_SCRIPT].contains(&it[2]))
     }
 
-    /// Notes a use of this kind for the tasks that follow.
-    pub fn note_use(&self, kind: &'static str, path: &Path) {
+    /// Returns whether it is news.
+    pub fn remember(&self, kind: &'static str, path: &Path) -> bool {
         let mut noted = self.job.noted.lock();
         if noted.len() >= REMEMBERED_MAX {
             noted.clear();
         }
-        let is_new = noted.insert((kind, path.into()));
-        drop(noted);
+        noted.insert((kind, path.into()))
+    }
+
+    /// Notes a use of this kind for the tasks that follow.
+    pub fn note_use(&self, kind: &'static str, path: &Path) {
+        let is_new = self.remember(kind, path);
         if let Some(store) = self.store_of(path).filter(|_| is_new) {
             let note = Note::new(&store, kind, path);
             if self.holding(&note).is_none() {
@@ -170,7 +195,7 @@ impl Context {
     pub fn was_used(&self, kind: &'static str, path: &Path) -> bool {
         let Some(([store, marks], lineage)) = self.stores_of(path).zip(self.lineage()) else {
             let by_script = kind == READ && IS_READ_BY_SCRIPT.get().is_some_and(|it| it(path));
-            return by_script || self.job.noted.lock().contains(&(kind, path.into()));
+            return by_script || self.remembers(kind, path);
         };
         let notes = [store, marks.join(lineage.job.to_string())];
         let mut places = notes.iter().filter_map(|it| self.holding(&Note::new(it, kind, path)));
@@ -239,7 +264,7 @@ impl Context {
             // Another partition may have made a folder that this one has used already.
             let is_shared = by != u64::from(partition.0) && is_folder(path);
             // After a retry, what was not committed may be issued again at a later place.
-            let is_undone = attempt != self.place()[2] && block >= self.job.committed.load(Relaxed);
+            let is_undone = attempt != self.place()[2] && block >= self.committed();
             return (is_undone || [block, launch][..] >= self.place()[..2]) && !is_shared;
         }
         // The exported job, or another resume of it, has made the file after the export.

@@ -27,6 +27,8 @@ struct Draft {
     place: PathBuf,
     /// The entry that lists it. A task outside a cluster has none.
     listing: Option<PathBuf>,
+    /// Whether it is a folder that leaves nothing of the real one.
+    is_whole: bool,
 }
 
 impl Drop for Draft {
@@ -61,7 +63,7 @@ impl Drafts {
     pub fn begin(&mut self, path: &Path, context: &Context) -> io::Result<PathBuf> {
         context.on_draft();
         let name = format!(".stencil-draft-{:016x}", RandomState::new().hash_one(()));
-        let mut draft = Draft { place: path.with_file_name(&name), listing: None };
+        let mut draft = Draft { place: path.with_file_name(&name), listing: None, is_whole: false };
         if let Some((store, lineage)) = context.store_of(path).zip(context.lineage()) {
             let list = store.join(format!("drafts-{}", lineage.attempt));
             stores::make_folder(&store, &list)?;
@@ -73,6 +75,14 @@ impl Drafts {
             }
         }
         Ok(self.0.entry(path.into()).insert_entry(draft).get().place.clone())
+    }
+
+    /// Gives a folder an empty place, in that of any drafts below it.
+    pub fn begin_whole(&mut self, folder: &Path, context: &Context) -> io::Result<()> {
+        self.0.retain(|path, _| !path.starts_with(folder));
+        fs::create_dir(self.begin(folder, context)?)?;
+        self.0.entry(folder.into()).and_modify(|it| it.is_whole = true);
+        Ok(())
     }
 
     /// Has the real file stand for itself again.
@@ -99,12 +109,20 @@ impl Drafts {
         for (path, draft, is_written) in drafts {
             changed.extend(path.parent().map(Path::to_owned));
             match is_written {
+                true if draft.is_whole && is_there(path) => replace(&draft.place, path)?,
                 true => merge(&draft.place, path, &mut changed)?,
                 false => stores::remove(path)?,
             }
         }
         changed.iter().try_for_each(|it| stores::sync(it))
     }
+}
+
+/// Puts a folder in the place of another. The first step fails if a later attempt has deleted it.
+fn replace(from: &Path, to: &Path) -> io::Result<()> {
+    const OLD: &str = ".stencil-old";
+    fs::rename(to, from.join(OLD))?;
+    fs::rename(from, to).and_then(|()| stores::remove(&to.join(OLD)))
 }
 
 /// Moves a file, or all that a folder holds. Other tasks may have files in the real folder.

@@ -43,7 +43,6 @@ impl KeptFiles {
             used.set_up.into_iter().for_each(|key| calls.entry(key).or_default().push(used));
         }
         calls.retain(|&key, _| Self::find(schema, key).is_none());
-        let was_paused = stencil_paths::set_paused(true);
         let pieces = calls.into_iter().map(|(key, uses)| {
             let mut all = Self::default();
             for used in uses {
@@ -51,9 +50,7 @@ impl KeptFiles {
             }
             postcard::to_extend(&all, header(key)).expect("a list always encodes")
         });
-        let pieces = pieces.collect();
-        stencil_paths::set_paused(was_paused);
-        pieces
+        stencil_paths::unobserved(|| pieces.collect())
     }
 
     /// The pieces of `schema` that hold kept files.

@@ -5,20 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use stencil_model::files::{Breach, FileChange, FileUse, Version};
 use stencil_model::{PartitionId, Task};
 use stencil_paths::notes::{LOG, READ, check_log, trim_torn_end};
 use stencil_paths::{Access, Answer};
 
-use super::context::{Context, MISSED};
+use super::context::{ANSWER_AGE_MAX, Context, MISSED};
 use super::drafts::Drafts;
 use super::stores::{self, is_folder, is_there, is_writable};
-
-/// A worker asks the leader again before a change if its answer is older, since it may have been
-/// paused meanwhile. That keeps a lost task from adding to a log, or from making a folder.
-const ANSWER_AGE_MAX: Duration = Duration::from_millis(100);
 
 /// A [`FileUse`] whose task is not known yet.
 pub struct Noted {
@@ -188,7 +183,7 @@ impl Ledger {
         if context.task.is_some() {
             self.prepare(access, path, is_renamed, context)?;
         }
-        let is_listed = |it| self.entries.get(it).is_some_and(|it| it.is_read && !it.was_vacant);
+        let is_listed = |it| self.entries.get(it).is_some_and(|it| it.is_read && !it.is_own());
         let is_after_listing = path.parent().is_some_and(is_listed);
         let entry = self.entries.get_mut(path).expect("it has been met");
         let reads = matches!(access, Access::List | Access::Read | Access::Run);
@@ -279,6 +274,27 @@ impl Ledger {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Gives a folder that the task has not made an empty draft, which replaces all of it.
+    pub fn clear(&mut self, folder: &Path, context: &Context) -> Result<(), Refusal> {
+        self.meet(folder, context)?;
+        if self.entries[folder].is_own() || self.place(folder) != folder || !is_folder(folder) {
+            return Ok(());
+        }
+        self.check_unread(folder, context)?;
+        self.entries.retain(|path, _| !path.starts_with(folder));
+        self.entries.insert(folder.into(), Entry { effect: Effect::Replaced, ..Entry::default() });
+        Ok(self.drafts.begin_whole(folder, context)?)
+    }
+
+    fn check_unread(&self, path: &Path, context: &Context) -> Result<(), Refusal> {
+        let is_read_now = self.entries.get(path).is_some_and(|it| it.is_read);
+        if is_read_now || !context.is_committed() && context.was_used(READ, path) {
+            return Err(Refusal::of(Breach::ChangesRead, path));
+        }
+        let inside = is_folder(path).then(|| path.read_dir()).transpose()?.into_iter().flatten();
+        inside.flatten().try_for_each(|it| self.check_unread(&it.path(), context))
     }
 
     /// Gives the drafts below `folder` their names now, since the task needs to see those.

@@ -4,6 +4,7 @@
 //! Each thread that runs tasks has an [observer](stencil_paths::Observer). Native kernels, the
 //! thread's Python host and their programs all report to it, and a [monitor] answers them.
 
+mod additions;
 mod claim;
 mod context;
 mod drafts;

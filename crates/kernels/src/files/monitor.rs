@@ -13,7 +13,8 @@ use stencil_model::results::is_past_set_up;
 use stencil_model::{KernelError, Schema};
 use stencil_paths::{Access, Answer, Call, Notice};
 
-use super::context::{AttemptCheck, Context, HELD, JobFiles, TaskId};
+use super::additions::{self, Additions};
+use super::context::{ANSWER_AGE_MAX, AttemptCheck, Context, HELD, JobFiles, TaskId};
 use super::kept::KeptFiles;
 use super::ledger::{Ledger, Noted, Refusal};
 use super::overlay::{Originals, Overlay};
@@ -56,6 +57,7 @@ pub struct Monitor {
     /// Whether anything has been heard since the last task was judged.
     has_news: bool,
     ledger: Ledger,
+    additions: Additions,
     /// The exempt files that it has opened, each with whether it began by reading that.
     exempt: BTreeMap<PathBuf, bool>,
     /// The results of the job's export that it writes again, as the exported job's set-up did.
@@ -138,7 +140,12 @@ impl Monitor {
             self.context.job.logs.lock().insert(path.clone());
         }
         if self.refusal.is_none() {
+            (!is_exempt).then(|| additions::undo(path, &self.context));
             match self.answer(access, path, is_exempt) {
+                Ok(Answer::Proceed) if access == Access::Append && !is_exempt => {
+                    self.additions.begin(path, &self.context);
+                    return Answer::Proceed;
+                }
                 Ok(answer) => return answer,
                 Err(Refusal(why)) => self.refuse(why),
             }
@@ -240,12 +247,26 @@ impl Monitor {
                 return postcard::from_bytes(bytes).is_ok_and(|it| self.on_request(it, pid));
             }
             Notice::Lost(path) => self.on_lost(path),
+            Notice::Adding(path) => return self.may_add(path),
             _ if self.muted.is_some() => {}
             Notice::Mapped(path) => self.mapped.push((pid, path.into())),
             Notice::Held(path) => self.on_held(path, false),
             Notice::HeldLog(path) => self.on_held(path, true),
         }
         true
+    }
+
+    /// Whether what is about to be written to an open log is to reach it.
+    fn may_add(&mut self, path: &Path) -> bool {
+        if self.schema.is_none() || !self.context.job.is_log(path) || self.is_exempt(path) {
+            return true;
+        }
+        if self.context.is_committed() && self.context.has_been_log(path) {
+            return false;
+        }
+        let confirmed = self.context.confirm(ANSWER_AGE_MAX);
+        let begun = confirmed.map(|()| self.additions.begin(path, &self.context));
+        begun.map_err(|it| self.refuse(Refusal::from(it).0)).is_ok()
     }
 
     /// The ledger in which calls are noted now, if any is.
@@ -269,6 +290,15 @@ impl Monitor {
                     .parent()
                     .into_iter()
                     .for_each(|it| _ = self.context.job.caches.lock().insert(it.into()));
+            }
+            FileRequest::Clear(folder) => {
+                let folder = stencil_paths::resolve(folder.as_ref());
+                let is_watched = !(self.is_exempt(&folder) || self.context.is_in_cache(&folder));
+                if is_watched && self.set_up.is_none() && self.trial.is_none() {
+                    let cleared = self.spare_export(Access::Remove, &folder);
+                    let cleared = cleared.and_then(|()| self.ledger.clear(&folder, &self.context));
+                    cleared.unwrap_or_else(|it| self.refuse(it.0));
+                }
             }
             FileRequest::LackFolder(why) => self.lack_folder(why),
             FileRequest::BeginSetUp(key) => self.begin_set_up(key, Occasion::Host),
@@ -323,7 +353,11 @@ impl Monitor {
         let is_known_log = self.context.job.is_log(path) && !self.is_exempt(path);
         if is_log && !is_rewritten && changed.is_none() {
             let is_heard = is_known_log && self.trial.is_none();
-            is_known_log.then(|| self.context.note_use(HELD, path));
+            if is_known_log {
+                self.context.note_use(HELD, path);
+                // Its process may remember a header that a rollback cuts off.
+                self.context.on_draft();
+            }
             self.ledgers().filter(|_| is_heard).for_each(|it| it.note_addition(path));
         } else if is_known || changed.is_some() || is_known_log {
             self.held.get_or_insert(changed.unwrap_or_else(|| path.into()));
@@ -438,6 +472,7 @@ impl Monitor {
         let of_programs = take(&mut self.programs).finish();
         let (ledger, mut noted) = (take(&mut self.ledger), take(&mut self.noted));
         noted.extend(self.close(ledger, &self.context.clone()));
+        self.additions.finish(&self.context);
         // A set-up call may choose a cache, and use it at once.
         noted.retain(|it| !self.context.is_in_cache(&it.path));
         (self.refused, self.exempt) = Default::default();

@@ -14,6 +14,8 @@ pub enum FileRequest {
         /// Whether the task leaves them unchanged.
         is_read_only: bool,
     },
+    /// The task is about to remove this folder with all that it holds, perhaps to make it anew.
+    Clear(OsString),
     /// This folder is a compiler's cache.
     Exempt(OsString),
     /// The host is not in the driver's working directory. The text says why, and what to do.
