@@ -169,6 +169,7 @@ These replace much of what the entries above say about capture, machines and fil
 - [files-of-tasks.md](files-of-tasks.md): a task closes its files, and shares none that it writes.
 - [undoing-files.md](undoing-files.md): a replay starts from the files of its checkpoint.
 - [one-rule-for-files.md](one-rule-for-files.md): what a job has read never changes, so nothing is undone. It replaces undoing, and most of the driver's marks.
+- [rows-once.md](rows-once.md): a rollback cuts undone tasks' lines off a log, and a rerun drops the rows that it repeats.
 - [trying-the-rule-for-files.md](trying-the-rule-for-files.md): ordinary scripts on that rule and on undoing, the verdict, and what was mended.
 - [ledger-of-files.md](ledger-of-files.md): the controllers compare the driver's uses of files with those of tasks.
 - [reruns-and-the-drivers-files.md](reruns-and-the-drivers-files.md): a rerun puts back only the files that it has itself reset.
