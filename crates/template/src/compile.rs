@@ -72,7 +72,8 @@ pub struct Template {
     pub steps: Vec<Step>,
     /// How many registers the steps set.
     pub registers: u32,
-    /// Halos that the block reads but never spoils, so that usually they are current already.
+    /// Halos that the block reads before it spoils them, and leaves current. So they usually are
+    /// current already.
     pub preconditions: Vec<Halos>,
     /// The fields that the block may write.
     pub writes: BTreeSet<FieldId>,
@@ -83,9 +84,19 @@ pub struct Template {
 impl Template {
     /// Compiles a body that has been checked.
     pub fn compile(body: &Body) -> Self {
-        let (reads, writes) = footprint(&body.ops);
-        let current: BTreeSet<_> =
-            reads.into_iter().filter(|halos| !writes.contains(&halos.channel.field)).collect();
+        let left = Self::assuming(BTreeSet::new(), body);
+        let (mut assumed, mut spoiled) = (BTreeSet::new(), BTreeSet::new());
+        for op in &body.ops {
+            let Op::Launch(launch) = op else { continue };
+            assumed.extend(Halos::of(launch).filter(|it| !spoiled.contains(&it.channel.field)));
+            spoiled.extend(launch.changes());
+        }
+        assumed.retain(|it| !spoiled.contains(&it.channel.field) || it.are_among(&left.postconditions));
+        Self::assuming(assumed, body)
+    }
+
+    fn assuming(current: BTreeSet<Halos>, body: &Body) -> Self {
+        let (_, writes) = footprint(&body.ops);
         let preconditions = current.iter().copied().collect();
         let mut compiler = Compiler { current, ..Compiler::default() };
         for (index, op) in body.ops.iter().enumerate() {
@@ -239,6 +250,12 @@ mod tests {
     #[test]
     fn a_field_that_the_block_never_writes_is_a_precondition() {
         assert_eq!(outline(vec![launch(&[0, 1], &[0])]), "needs1 send0 receive0 run");
+    }
+
+    #[test]
+    fn halos_that_a_block_leaves_current_serve_its_next_run() {
+        let ops = vec![launch(&[0, 1], &[0]), launch(&[0, 1], &[1])];
+        assert_eq!(outline(ops), "needs0 send1 receive1 run send0 receive0 run");
     }
 
     #[test]
