@@ -91,7 +91,9 @@ impl Template {
             assumed.extend(Halos::of(launch).filter(|it| !spoiled.contains(&it.channel.field)));
             spoiled.extend(launch.changes());
         }
-        assumed.retain(|it| !spoiled.contains(&it.channel.field) || it.are_among(&left.postconditions));
+        assumed.retain(|it| {
+            !spoiled.contains(&it.channel.field) || it.are_among(&left.postconditions)
+        });
         Self::assuming(assumed, body)
     }
 
@@ -308,8 +310,9 @@ mod tests {
     #[test]
     fn a_branch_uses_current_halos_and_spoils_those_that_it_may_write() {
         let branch = scope(1, vec![exit(0), launch(&[0], &[0])]);
-        let ops = [vec![launch(&[0], &[])], branch, vec![launch(&[0], &[])]].concat();
-        assert_eq!(outline(ops), "send0 receive0 run skip6 run back3 send0 receive0 run");
+        let before = vec![launch(&[], &[0]), launch(&[0], &[])];
+        let ops = [before, branch, vec![launch(&[0], &[])]].concat();
+        assert_eq!(outline(ops), "run send0 receive0 run skip7 run back4 send0 receive0 run");
     }
 
     #[test]
