@@ -12,6 +12,7 @@ mod queue;
 mod slot;
 mod stretches;
 mod tasks;
+mod testing;
 mod view;
 mod walk;
 
@@ -248,15 +249,6 @@ impl Board {
         let _locals = Vec::from_iter(self.cores.iter().map(|core| lock(&core.local)));
         let has_notices = !lock(&self.notices).is_empty();
         look(has_notices || self.signals.queued_in_all() > 0)
-    }
-
-    /// How many partitions the queues list as ready, parked, idle and woken.
-    pub fn listed(&self) -> [usize; 4] {
-        self.cores.iter().fold([0; 4], |[ready, parked, idle, woken], core| {
-            let it = lock(&core.queue);
-            let waiting = (parked + it.parked.len(), idle + it.idle.len());
-            [ready + it.ready.len(), waiting.0, waiting.1, woken + it.woken.len()]
-        })
     }
 
     fn notify(&self, notice: Notice) {

@@ -3,6 +3,7 @@
 mod call;
 mod land;
 mod sends;
+mod testing;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -56,7 +57,7 @@ struct Bound {
 /// One task, and the scratch memory that one thread reuses from task to task.
 ///
 /// [`Engine::start`](crate::Engine::start) gives it a task and that task's partition.
-/// [`Self::execute`] then needs nothing else, and [`Engine::finish`](crate::Engine::finish) takes
+/// [`Self::execute_observed`] then needs nothing else, and [`Engine::finish`](crate::Engine::finish) takes
 /// the partition back.
 #[derive(Default)]
 pub struct Core {
@@ -120,11 +121,6 @@ impl Core {
         self.kind
     }
 
-    /// Whether the task is that of a copy of another worker's tile, in a ghost zone.
-    pub fn is_for_copy(&self) -> bool {
-        self.partition.as_ref().is_some_and(|partition| partition.is_copy)
-    }
-
     /// The first kernel that the task runs, if any.
     pub fn kernel(&self) -> Option<KernelId> {
         self.launches().next().map(|launch| launch.kernel)
@@ -178,13 +174,8 @@ impl Core {
         self.forecast.slack < TIGHT_SLACK
     }
 
-    /// Runs the task that [`Engine::start`](crate::Engine::start) gave. `send` takes frames for
-    /// other workers, each as a header and a payload. It may swap the payload for a spare buffer.
-    pub fn execute(&mut self, send: impl FnMut(SocketAddr, &[u8], &mut Buffer)) {
-        self.execute_observed(|_, _| {}, send)
-    }
-
-    /// Like [`Self::execute`]. A fused task tells `on_band` each kernel that it is about to call,
+    /// Runs its task. `send` takes frames for other workers, each as a header and a payload, and may
+    /// swap the payload for a spare buffer. A fused task tells `on_band` each kernel that it is about to call,
     /// and its iteration, since its own [place](Self::place) depends on timing.
     pub fn execute_observed(
         &mut self,
