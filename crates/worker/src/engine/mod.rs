@@ -294,11 +294,6 @@ impl Engine {
         self.run.as_ref().is_some_and(|run| run.has_peers())
     }
 
-    /// The first of the cores that have no partition, unless they have a network to watch.
-    pub(crate) fn first_spare_core(&self) -> Option<usize> {
-        Some(self.run.as_ref().filter(|run| !run.has_peers())?.last_home()? + 1)
-    }
-
     /// The next thing to be done.
     pub fn poll(&mut self) -> Option<Action> {
         loop {

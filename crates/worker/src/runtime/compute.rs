@@ -16,15 +16,15 @@ use super::spin_policy::SpinPolicy;
 use crate::Core;
 use crate::engine::{Network, Reach, lock};
 
-/// An idle core looks for a task to borrow this often. Its own next task is usually nearer than
+/// An idle core with short tasks looks for one to borrow this often. Its own next task is usually nearer than
 /// that, and a borrowed one costs both cores microseconds of cache misses.
 const BORROW_INTERVAL: Duration = Duration::from_micros(4);
 /// A look costs every other core a cache miss, so looks that find nothing become as rare as this.
 const BORROW_INTERVAL_MAX: Duration = Duration::from_micros(32);
 
-/// How often a spare core looks at its queue. Only it may run some tasks of a partition that a
-/// patch is about to remove.
-const SPARE_INTERVAL: Duration = Duration::from_millis(100);
+/// Short tasks run at home. So for this long after one, a core keeps its long tasks too. Where all
+/// are long, they change cores freely, and so leave a CPU that another program uses.
+const HOMEBOUND: Duration = Duration::from_millis(20);
 
 /// A task is left for its own core while that is idle and awake. Another core takes it after this
 /// long plus the cost of a change of cores, since the first may have lost its CPU.
@@ -55,6 +55,7 @@ struct Thread<'a> {
     polled: Instant,
     spin_policy: SpinPolicy,
     borrow_interval: Duration,
+    homebound_until: Instant,
 }
 
 pub fn run(shared: &Arc<Shared>, index: usize, owns_cpu: bool, observer: &dyn TaskObserver) -> ! {
@@ -73,6 +74,7 @@ pub fn run(shared: &Arc<Shared>, index: usize, owns_cpu: bool, observer: &dyn Ta
         polled: now,
         spin_policy: SpinPolicy::new(),
         borrow_interval: BORROW_INTERVAL,
+        homebound_until: now,
     };
     shared.threads[index].get_or_init(std::thread::current);
     let mut core = Core::new(index);
@@ -86,9 +88,12 @@ pub fn run(shared: &Arc<Shared>, index: usize, owns_cpu: bool, observer: &dyn Ta
         thread.coalesce(Some(&core));
         thread.pass_on();
         let elapsed = thread.execute(&mut core);
-        // Other cores would otherwise take the partition's next task as soon as it is queued.
-        shared.board.signals.set_spinning(index, true);
         let (ended, slack) = (thread.idle_since, core.slack(elapsed));
+        if !core.runs_long_tasks() {
+            thread.homebound_until = ended + HOMEBOUND;
+        }
+        // Other cores would otherwise take the partition's next task as soon as it is queued.
+        shared.board.signals.set_spinning(index, ended < thread.homebound_until);
         thread.due = ended + coalesce::wait_allowed(slack, core.is_tight());
         if owns_cpu {
             thread.spin_policy.on_task_ended(slack);
@@ -163,27 +168,12 @@ impl Thread<'_> {
         self.shared.board.signals.set_spinning(self.index, true);
         self.pass_on();
         while !self.spin(core) {
-            match self.shared.is_spare(self.index) {
-                true => self.stand_aside(),
-                false => self.shared.sleep(self.index, &mut self.unflushed),
-            }
+            self.shared.sleep(self.index, &mut self.unflushed);
             if self.start(core, Reach::Unattended) {
                 break;
             }
             self.pass_on();
         }
-    }
-
-    /// Leaves the CPU to controllers and drivers, which would otherwise displace a task that all
-    /// wait for. It counts as busy, since a sleeper costs the other cores a search after each task.
-    fn stand_aside(&mut self) {
-        let signals = &self.shared.board.signals;
-        signals.set_spinning(self.index, false);
-        self.pass_on();
-        while self.shared.is_spare(self.index) && signals.queued(self.index) == 0 {
-            std::thread::park_timeout(SPARE_INTERVAL);
-        }
-        signals.set_spinning(self.index, true);
     }
 
     /// Returns true once the core has a task, or false once it has been idle for long enough to sleep.
@@ -193,10 +183,10 @@ impl Thread<'_> {
         self.spin_policy.begin(now, shared.tight_task_ended());
         // Another core's queue, which has had work at every look since that time.
         let (mut looked, mut watched) = (now, None::<(usize, Instant)>);
-        while !shared.is_spare(self.index) {
+        loop {
             let has_mail = shared.has_peers() && shared.receive(&mut self.unflushed);
             let mut reach = (has_mail || signals.queued(self.index) > 0).then_some(Reach::Usual);
-            if now >= looked + self.borrow_interval {
+            if now >= self.homebound_until || now >= looked + self.borrow_interval {
                 looked = now;
                 self.borrow_interval = BORROW_INTERVAL_MAX.min(self.borrow_interval * 9 / 8);
                 let others = (self.index..shared.board.cores()).chain(0..self.index);
@@ -219,12 +209,11 @@ impl Thread<'_> {
             }
             // It may not sleep while any queue has work, so it stays until that is its to take.
             if !self.spin_policy.goes_on(now, shared.is_resting()) && watched.is_none() {
-                break;
+                return false;
             }
             std::hint::spin_loop();
             now = Instant::now();
         }
-        false
     }
 
     /// Runs a task and queues its halos. Returns how long that took.

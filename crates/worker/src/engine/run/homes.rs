@@ -8,7 +8,7 @@ type Located = ([u32; Grid::AXES_MAX], PartitionId);
 pub struct Homes {
     cores: FxHashMap<PartitionId, usize>,
     /// How many partitions each core has.
-    pub counts: Vec<usize>,
+    counts: Vec<usize>,
 }
 
 impl Homes {

@@ -169,11 +169,6 @@ impl Run {
         self.context.addresses.len() > 1
     }
 
-    /// The last core that is a partition's home.
-    pub fn last_home(&self) -> Option<usize> {
-        self.homes.counts.iter().rposition(|&count| count > 0)
-    }
-
     /// Whether a patch has taken this worker out of a job that goes on.
     pub fn has_left(&self) -> bool {
         self.unroller.has_left()
