@@ -12,7 +12,7 @@ use stencil_protocol::node::{StoreRequest, StoreRequestId, StoreRequestTarget, T
 use stencil_protocol::{MachineName, PackId};
 
 use super::arrays::Array;
-use super::store_requests::StoreRequests;
+use super::store_requests::{StoreRequests, source};
 use crate::{COPIES, Inventory, Manifest};
 
 /// How long an export waits when no machine that is connected has one of its packs.
@@ -187,35 +187,8 @@ impl Export {
                 if needed.is_empty() { "a node" } else { &needed }
             )));
         }
-        let (store_requests, mut orders) = (&mut self.store_requests, Vec::new());
-        for (&target, store_request) in stage {
-            orders.extend(match source(store_request) {
-                Some(pack) => store_requests.assign(
-                    target,
-                    store_request,
-                    inventory.holders(pack),
-                    inventory,
-                    now_ms,
-                ),
-                None if store_requests.is_saturated(inventory) => None,
-                None => store_requests.assign(
-                    target,
-                    store_request,
-                    inventory.connected(),
-                    inventory,
-                    now_ms,
-                ),
-            });
-        }
-        Step::Continue(orders)
-    }
-}
-
-/// The pack that a store request reads from its machine's store.
-fn source(store_request: &StoreRequest) -> Option<PackId> {
-    match *store_request {
-        StoreRequest::ExportPieces(pack, _) | StoreRequest::ExportPage(pack, None) => Some(pack),
-        _ => None,
+        let assign = |(&key, request)| self.store_requests.assign(key, request, inventory, now_ms);
+        Step::Continue(stage.iter().filter_map(assign).collect())
     }
 }
 
@@ -263,17 +236,10 @@ impl Import {
             is_done &= copies >= wanted;
             if copies > 0 {
                 inventory.hasten_repair(pack);
-            } else if !self.store_requests.is_saturated(inventory) {
-                let (target, store_request) =
+            } else {
+                let (key, request) =
                     (StoreRequestTarget::Pack(pack), StoreRequest::ImportPage(pack));
-                let machines = inventory.connected();
-                orders.extend(self.store_requests.assign(
-                    target,
-                    &store_request,
-                    machines,
-                    inventory,
-                    now_ms,
-                ));
+                orders.extend(self.store_requests.assign(key, &request, inventory, now_ms));
             }
         }
         if is_done { Step::Done(Ok(())) } else { Step::Continue(orders) }

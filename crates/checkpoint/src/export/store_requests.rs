@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use stencil_protocol::node::{
     StoreOrder, StoreRequest, StoreRequestId, StoreRequestTarget, ToNode,
 };
-use stencil_protocol::{JobId, MachineName};
+use stencil_protocol::{JobId, MachineName, PackId};
 
 use crate::{COPIES, Inventory};
 
@@ -57,21 +57,23 @@ impl StoreRequests {
         }
     }
 
-    /// Whether every connected machine has all the store requests that it may have at once.
-    pub fn is_saturated(&self, inventory: &Inventory) -> bool {
-        self.runners.len() >= PER_MACHINE_MAX * inventory.connected().size_hint().0
-    }
-
-    /// Gives a store request to the least busy of `candidates`, unless it is running and not late, or they all are.
+    /// Gives a store request to the least busy machine that can do it, unless it is running and not late, or they all are.
     /// Those on which it has failed get it only if it has failed on all.
-    pub fn assign<'a>(
+    pub fn assign(
         &mut self,
         key: Key,
         store_request: &StoreRequest,
-        candidates: impl Iterator<Item = &'a MachineName>,
         inventory: &Inventory,
         now_ms: u64,
     ) -> Option<(MachineName, ToNode)> {
+        // A pack can only be read where it is. Any machine will do for the rest.
+        let pack = source(store_request);
+        let room = PER_MACHINE_MAX * inventory.connected().size_hint().0;
+        if pack.is_none() && self.runners.len() >= room {
+            return None;
+        }
+        let holders = pack.into_iter().flat_map(|pack| inventory.holders(pack));
+        let candidates = holders.chain(inventory.connected().take_while(|_| pack.is_none()));
         let runners = self.runners.get(&key).map_or(&[][..], Vec::as_slice);
         let late_ms = if matches!(key, Key::Pack(_)) { LATE_MS } else { OTHERS_LATE_MS };
         let load_max = match runners.last() {
@@ -134,5 +136,13 @@ impl StoreRequests {
             }
         }
         outcome.is_ok()
+    }
+}
+
+/// The pack that a store request reads from its machine's store.
+pub fn source(store_request: &StoreRequest) -> Option<PackId> {
+    match *store_request {
+        StoreRequest::ExportPieces(pack, _) | StoreRequest::ExportPage(pack, None) => Some(pack),
+        _ => None,
     }
 }

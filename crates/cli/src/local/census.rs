@@ -156,14 +156,8 @@ impl Census {
             role,
             machine: MachineName(name.to_owned()),
             pid: row.pid as u32,
-            account: None,
             data_dir: self.cluster.join(name).display().to_string(),
-            leader: false,
-            address: String::new(),
-            index: None,
-            cores: None,
-            job: None,
-            domain: Default::default(),
+            ..Process::default()
         })
     }
 

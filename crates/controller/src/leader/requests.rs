@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use stencil_protocol::client::{Refusal, Reply, Request, RetryKey};
 use stencil_protocol::{JobId, MachineName};
 
-use super::{Clock, Output, Proposal};
+use super::cluster::judge::judge;
+use super::{Output, Proposal, View};
 use crate::state::{Ask, Op};
 use crate::{Action, ConnId, State, Ticket};
 
@@ -58,21 +59,20 @@ impl Requests {
         self.proposed.remove(&key).unwrap_or_default()
     }
 
-    /// Proposes what `judge` makes of a request, unless one with its key is on its way into the log.
+    /// Proposes what [`judge`] makes of a request, unless one with its key is on its way into the log.
     pub fn propose(
         &mut self,
         conn: ConnId,
         key: RetryKey,
         request: Request,
-        judge: impl FnOnce(Request) -> Result<Ask, Refusal>,
-        now: Clock,
+        view: View,
         out: &mut Output,
     ) {
         if !self.proposed.contains_key(&key) {
-            let ask = judge(request.clone());
+            let ask = judge(view, request.clone());
             let is_drain = ask.is_ok() && matches!(request, Request::Drain { drained: true, .. });
             let depends_on_nodes = is_drain || matches!(ask, Err(Refusal::Invalid(_)));
-            if (depends_on_nodes && !now.has_heard_all())
+            if (depends_on_nodes && !view.now.has_heard_all())
                 || (is_drain && self.is_proposing_drain(out))
             {
                 return drop(self.deferred.insert(conn, request));

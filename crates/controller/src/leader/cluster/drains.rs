@@ -6,14 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_checkpoint::{COPIES, Inventory};
+use stencil_checkpoint::COPIES;
 use stencil_protocol::node::ToNode;
 use stencil_protocol::status::DrainState;
 use stencil_protocol::{CheckpointId, JobId, MachineName};
 
 use super::judge::could_leave;
 use crate::State;
-use crate::leader::{Clock, Jobs, Output, Proposal, Registry};
+use crate::leader::{Output, Proposal, View};
 use crate::state::{Exclusion, Job, JobOp};
 
 #[derive(Default)]
@@ -22,16 +22,6 @@ pub struct Drains {
     /// writing them after their partitions have gone.
     writing: BTreeMap<MachineName, BTreeMap<JobId, CheckpointId>>,
     requeue: Proposal,
-}
-
-/// What a drain is judged by.
-#[derive(Clone, Copy)]
-pub struct View<'a> {
-    pub state: &'a State,
-    pub registry: &'a Registry,
-    pub inventory: &'a Inventory,
-    pub jobs: &'a Jobs,
-    pub now: Clock,
 }
 
 /// The machines that the log should name as leaving, if it names others.
@@ -122,7 +112,7 @@ impl Drains {
 }
 
 /// Whether a job cannot move off the leaving machines: it waits, or would not fit on the rest.
-fn is_stuck(View { state, registry, jobs, .. }: View, job: &Job) -> bool {
+fn is_stuck(view @ View { state, registry, jobs, .. }: View, job: &Job) -> bool {
     let Some(led) = jobs.get(job.id) else { return false };
     let stays = |it: &MachineName| !state.is_drained(it) && !registry.is_leaving(it);
     let is_at_rest = led.ranks.is_sound() || !job.run.placed;
@@ -130,5 +120,5 @@ fn is_stuck(View { state, registry, jobs, .. }: View, job: &Job) -> bool {
         && (!job.waiting.is_empty()
             || job.allocation.stop.is_some()
             || led.needs().lacks_workers
-            || (is_at_rest && !could_leave(state, registry, jobs, job, &stays)))
+            || (is_at_rest && !could_leave(view, job, &stays)))
 }

@@ -6,22 +6,15 @@ use stencil_protocol::client::{Moves, Refusal, Request, Update};
 use super::allocator::plan_allocation;
 use super::memory_admission::{arrange, fill_vacancies};
 use crate::State;
-use crate::leader::{Clock, Jobs, Registry};
+use crate::leader::{Jobs, View};
 use crate::state::{Ask, Job, PlannedPatch};
 
 /// What to log for a request that has a key.
-pub fn judge(
-    state: &State,
-    registry: &Registry,
-    jobs: &Jobs,
-    request: Request,
-    now: Clock,
-) -> Result<Ask, Refusal> {
+pub fn judge(view: View, request: Request) -> Result<Ask, Refusal> {
+    let View { state, registry, jobs, .. } = view;
     match request {
         Request::Move { name, moves, .. } => return plan_move(state, jobs, &name, moves),
-        Request::Drain { ref machine, drained, .. } => {
-            check_drain(state, registry, jobs, machine, drained, now)?;
-        }
+        Request::Drain { ref machine, drained, .. } => check_drain(view, machine, drained)?,
         Request::Update { ref name, update: Update::Suspend, .. } => {
             let job = state.live_job(name)?;
             if job.run.placed && !jobs.can_save(state, job) {
@@ -93,14 +86,8 @@ fn plan_move(state: &State, jobs: &Jobs, name: &str, moves: Moves) -> Result<Ask
     Ok(Ask::Move { job: job.id, attempt: job.attempt, patch })
 }
 
-fn check_drain(
-    state: &State,
-    registry: &Registry,
-    jobs: &Jobs,
-    machine: &MachineName,
-    drained: bool,
-    now: Clock,
-) -> Result<(), Refusal> {
+fn check_drain(view: View, machine: &MachineName, drained: bool) -> Result<(), Refusal> {
+    let View { state, registry, now, .. } = view;
     let refuse = |why: String| Err(Refusal::Invalid(format!("cannot drain {machine}: {why}")));
     if registry.node(machine).is_none() && !state.excluded.contains_key(machine) {
         let why = format!("there is no machine called `{machine}`; `stencil status` lists them");
@@ -120,7 +107,7 @@ fn check_drain(
     }
     let running = state.live.values().filter(|job| job.is_running());
     for job in running.filter(|job| job.allocation.has_ranks_on(machine)) {
-        if !could_leave(state, registry, jobs, job, &stays) {
+        if !could_leave(view, job, &stays) {
             let name = &job.spec.name;
             return refuse(format!(
                 "the workers left could not hold the job `{name}`; add a machine first"
@@ -131,13 +118,8 @@ fn check_drain(
 }
 
 /// Whether a running job would fit on the machines for which `stays` holds.
-pub fn could_leave(
-    state: &State,
-    registry: &Registry,
-    jobs: &Jobs,
-    job: &Job,
-    stays: &dyn Fn(&MachineName) -> bool,
-) -> bool {
+pub fn could_leave(view: View, job: &Job, stays: &dyn Fn(&MachineName) -> bool) -> bool {
+    let View { state, registry, jobs, .. } = view;
     let (kept, evicted): (Vec<_>, Vec<_>) =
         job.allocation.staying().partition(|(_, worker)| stays(&worker.name.machine));
     let suits = |name: &MachineName| stays(name) && !job.unlike.contains_key(name);

@@ -1,14 +1,11 @@
 //! The nodes and workers that this leader has heard from.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 
 use stencil_protocol::client::Resources;
-use stencil_protocol::node::{FolderMarks, FromNode, Hello, ToNode, WorkerProcess};
+use stencil_protocol::node::{FromNode, Hello, ToNode};
 use stencil_protocol::worker::{self, ToWorker, WorkerInfo};
-use stencil_protocol::{
-    Assignment, FailureDomain, Incarnation, JobId, MachineName, Timeouts, WorkerName,
-};
+use stencil_protocol::{Assignment, Incarnation, JobId, MachineName, Timeouts, WorkerName};
 
 use crate::leader::Output;
 use crate::state::Job;
@@ -37,21 +34,13 @@ struct Used {
 /// A node, as of its latest session.
 pub struct Node {
     pub conn: Option<ConnId>,
-    pub incarnation: Incarnation,
-    pub store: SocketAddr,
-    pub pid: u32,
-    pub data_dir: String,
-    pub account: Option<u32>,
-    pub marks: FolderMarks,
-    pub workers: Vec<WorkerProcess>,
+    /// Kept up to date, but for its packs and drivers, which are left empty.
+    pub hello: Hello,
     /// The jobs whose drivers it runs, or was told to.
     pub drivers: BTreeSet<JobId>,
     pub heard_ms: u64,
     /// Whether one of its workers has spoken since its heartbeat became overdue.
     is_vouched_for: bool,
-    pub domain: FailureDomain,
-    /// Whether it has been told to stop.
-    is_leaving: bool,
 }
 
 impl Node {
@@ -91,23 +80,12 @@ impl Registry {
     }
 
     pub fn add_node(&mut self, conn: ConnId, hello: Hello, now_ms: u64) {
-        self.machines.insert(conn, hello.machine.clone());
-        let node = Node {
-            conn: Some(conn),
-            incarnation: hello.incarnation,
-            store: hello.store,
-            pid: hello.pid,
-            data_dir: hello.data_dir,
-            account: hello.account,
-            marks: hello.marks,
-            workers: hello.workers,
-            drivers: hello.drivers.into_iter().collect(),
-            heard_ms: now_ms,
-            is_vouched_for: false,
-            domain: hello.domain,
-            is_leaving: hello.is_leaving,
-        };
-        self.nodes.insert(hello.machine, node);
+        let (machine, drivers) = (hello.machine.clone(), hello.drivers.into_iter().collect());
+        let hello = Hello { packs: Vec::new(), drivers: Vec::new(), ..hello };
+        let node =
+            Node { conn: Some(conn), hello, drivers, heard_ms: now_ms, is_vouched_for: false };
+        self.machines.insert(conn, machine.clone());
+        self.nodes.insert(machine, node);
         self.changed_ms = now_ms;
     }
 
@@ -116,10 +94,10 @@ impl Registry {
         let Some(node) = self.nodes.get_mut(machine) else { return };
         (node.heard_ms, node.is_vouched_for) = (now_ms, false);
         match message {
-            FromNode::Workers(all) => (node.workers, self.changed_ms) = (all.clone(), now_ms),
-            FromNode::WorkerEnded(process, _) => node.workers.retain(|it| it != process),
+            FromNode::Workers(all) => (node.hello.workers, self.changed_ms) = (all.clone(), now_ms),
+            FromNode::WorkerEnded(process, _) => node.hello.workers.retain(|it| it != process),
             FromNode::DriverEnded(job, _) => _ = node.drivers.remove(job),
-            FromNode::Leaving => node.is_leaving = true,
+            FromNode::Leaving => node.hello.is_leaving = true,
             _ => {}
         }
     }
@@ -208,7 +186,7 @@ impl Registry {
 
     /// The connected machines whose nodes have been told to stop.
     pub fn leaving(&self) -> impl Iterator<Item = &MachineName> {
-        self.connected_nodes().filter(|(_, node)| node.is_leaving).map(|(name, _)| name)
+        self.connected_nodes().filter(|(_, node)| node.hello.is_leaving).map(|(name, _)| name)
     }
 
     pub fn machine_on(&self, conn: ConnId) -> Option<&MachineName> {
@@ -271,7 +249,7 @@ impl Registry {
     /// Whether a worker that its node once listed is listed no longer.
     pub fn has_ended(&self, worker: &WorkerInfo) -> bool {
         let lists_it =
-            |node: &Node| node.workers.iter().any(|w| w.incarnation == worker.incarnation);
+            |node: &Node| node.hello.workers.iter().any(|w| w.incarnation == worker.incarnation);
         self.nodes.get(&worker.name.machine).is_some_and(|node| !lists_it(node))
     }
 
@@ -284,19 +262,26 @@ impl Registry {
 
     fn listed(&self, name: &WorkerName) -> Option<&WorkerInfo> {
         let node = self.nodes.get(&name.machine).filter(|node| node.conn.is_some())?;
-        let process = node.workers.iter().find(|process| process.index == name.index)?;
+        let process = node.hello.workers.iter().find(|process| process.index == name.index)?;
         self.workers.get(self.sessions.get(name)?.get(&process.incarnation)?)
     }
 
     /// One of a machine's usable workers.
     pub fn usable_on(&self, machine: &MachineName) -> Option<&WorkerInfo> {
         let name = |index| WorkerName { machine: machine.clone(), index };
-        self.nodes.get(machine)?.workers.iter().find_map(|worker| self.usable(&name(worker.index)))
+        self.nodes
+            .get(machine)?
+            .hello
+            .workers
+            .iter()
+            .find_map(|worker| self.usable(&name(worker.index)))
     }
 
     /// The connected machines that run workers.
     pub fn worker_machines(&self) -> impl Iterator<Item = &MachineName> {
-        self.connected_nodes().filter(|(_, node)| !node.workers.is_empty()).map(|(name, _)| name)
+        self.connected_nodes()
+            .filter(|(_, node)| !node.hello.workers.is_empty())
+            .map(|(name, _)| name)
     }
 
     /// How many more machines may be quarantined for their own faults. If more than a third have
@@ -346,7 +331,7 @@ impl Registry {
     }
 
     pub fn is_leaving(&self, machine: &MachineName) -> bool {
-        self.node(machine).is_some_and(|node| node.conn.is_some() && node.is_leaving)
+        self.node(machine).is_some_and(|node| node.conn.is_some() && node.hello.is_leaving)
     }
 
     /// The workers that have left a job, and must be restarted before they are idle.

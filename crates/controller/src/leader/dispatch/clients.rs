@@ -2,9 +2,8 @@
 
 use stencil_protocol::client::{Claim, FromDriver, Refusal, Reply, Request, RetryKey, ToDriver};
 
-use crate::leader::cluster::judge::judge;
 use crate::leader::observe::why::own_reason;
-use crate::leader::{Leader, bare_status};
+use crate::leader::{Leader, View, bare_status};
 use crate::state::{Answer, Job};
 use crate::{ConnId, State, Ticket};
 
@@ -170,8 +169,9 @@ impl Leader {
     ) -> Served {
         match (state.answer(key, request.digest()), request) {
             (None, request) => {
-                let judge = |request| judge(state, &self.registry, &self.jobs, request, self.now);
-                self.requests.propose(conn, key, request, judge, self.now, &mut self.out);
+                let Self { ref registry, ref inventory, ref jobs, now, .. } = *self;
+                let view = View { state, registry, inventory, jobs, now };
+                self.requests.propose(conn, key, request, view, &mut self.out);
                 Ok(None)
             }
             (Some(Answer::Refused(refusal)), _) => Err(refusal),

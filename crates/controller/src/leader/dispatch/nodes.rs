@@ -5,9 +5,9 @@ use stencil_protocol::client::Outcome;
 use stencil_protocol::node::{self, DriverEnd, FromNode, Printer, ToNode};
 use stencil_protocol::{CorrelatedLoss, JobId, MachineName, WorkerName};
 
-use crate::leader::Leader;
-use crate::leader::cluster::drains::{View, newly_leaving};
+use crate::leader::cluster::drains::newly_leaving;
 use crate::leader::cluster::registry::Node;
+use crate::leader::{Leader, View};
 use crate::state::{JobOp, Op};
 use crate::{ConnId, State};
 
@@ -108,7 +108,7 @@ impl Leader {
         if self.registry.machine_on(conn).is_some() {
             return self.hang_up(state, conn);
         }
-        let overlaps = |it: &Node| it.conn.is_some() && it.marks.overlap(&hello.marks);
+        let overlaps = |it: &Node| it.conn.is_some() && it.hello.marks.overlap(&hello.marks);
         let shares =
             |it: &&MachineName| **it != machine && self.registry.node(it).is_some_and(overlaps);
         if let Some(other) = self.folders.note(&machine, &hello.marks).into_iter().find(shares) {
@@ -124,12 +124,13 @@ impl Leader {
             && let Some(earlier) = other.conn
         {
             // A folder is locked by its node, so a successor in the same one is no impostor.
-            let succeeds = other.incarnation == hello.incarnation
-                || (other.store.ip() == hello.store.ip() && other.data_dir == hello.data_dir);
+            let succeeds = other.hello.incarnation == hello.incarnation
+                || (other.hello.store.ip() == hello.store.ip()
+                    && other.hello.data_dir == hello.data_dir);
             if !succeeds && now - other.heard_ms < self.now.timeouts.suspicion_ms() {
                 let why = format!(
                     "the node at {} is called `{machine}` already; give each machine its own name",
-                    other.store
+                    other.hello.store
                 );
                 self.out.tell_node(conn, ToNode::Rejected(why));
                 return self.out.close(conn);
@@ -173,7 +174,7 @@ impl Leader {
             let is_repaired = repaired.iter().any(|it| it.0.job == job.id);
             // The walk over all packs is in vain unless some loss would spare some machine.
             let spares = |loss: &CorrelatedLoss| {
-                self.registry.connected_nodes().any(|(_, node)| !loss.takes(&node.domain))
+                self.registry.connected_nodes().any(|(_, node)| !loss.takes(&node.hello.domain))
             };
             if let Some(logged) = job.checkpoints.risks()
                 && logged.iter().any(|it| self.inventory.can_avoid(it) || is_repaired && spares(it))

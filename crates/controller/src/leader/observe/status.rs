@@ -8,7 +8,7 @@ use stencil_protocol::status_snapshot::{Known, Map, StatusSnapshot};
 
 use super::why::own_reason;
 use crate::State;
-use crate::leader::cluster::drains::View;
+use crate::leader::View;
 use crate::leader::{JobCoordinator, Leader};
 use crate::state::{Exclusion, Job, Quarantine};
 
@@ -45,15 +45,15 @@ impl Leader {
             let process = Process {
                 role: Role::Node,
                 machine: machine.clone(),
-                pid: node.pid,
-                account: node.account,
-                data_dir: node.data_dir.clone(),
-                address: node.store.to_string(),
-                domain: node.domain.clone(),
+                pid: node.hello.pid,
+                account: node.hello.account,
+                data_dir: node.hello.data_dir.clone(),
+                address: node.hello.store.to_string(),
+                domain: node.hello.domain.clone(),
                 ..Process::default()
             };
             status.processes.push(process.clone());
-            status.processes.extend(node.workers.iter().filter_map(|listed| {
+            status.processes.extend(node.hello.workers.iter().filter_map(|listed| {
                 let name =
                     stencil_protocol::WorkerName { machine: machine.clone(), index: listed.index };
                 let worker = self.registry.usable(&name)?;
