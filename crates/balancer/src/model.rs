@@ -249,6 +249,11 @@ impl Model {
         self.ranks[rank].1.holds(load.bytes as u64) && (self.cores(rank) > 0.0 || load.tiles == 0.0)
     }
 
+    /// Whether `rank` has the memory for `load`, and for one more tile like those in it.
+    pub fn has_space(&self, rank: usize, load: &Load) -> bool {
+        self.ranks[rank].1.holds((load.bytes + load.bytes / load.tiles.max(1.0)) as u64)
+    }
+
     /// The share that would be added to the time of an iteration if every link were cut.
     pub fn scattering_overhead(&self) -> f64 {
         let links_ms: f64 = self.tiles.iter().map(|it| it.links.len() as f64 * self.link_ms).sum();

@@ -135,7 +135,8 @@ impl<'a> Draft<'a> {
         self.by_time.remove(&(before_ms.to_bits(), rank));
         self.by_time.insert((time_ms.to_bits(), rank));
         self.by_room.remove(&(excess(before_ms), rank));
-        if power > 0.0 && self.loads[rank].bytes < self.rations[rank] {
+        let load = &self.loads[rank];
+        if power > 0.0 && load.bytes < self.rations[rank] && self.model.has_space(rank, load) {
             self.by_room.insert((excess(time_ms), rank));
         }
     }

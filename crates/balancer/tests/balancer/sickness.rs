@@ -161,3 +161,14 @@ fn r10_a_job_with_little_spare_memory_is_placed_afresh_without_the_sickest() {
     assert!((1..=6).contains(&empty(&run).len()), "{:?}", run.patches);
     assert!(run.placement.ranks().all(|rank| run.placement.partitions(rank).len() <= 25));
 }
+
+/// The ranks with most time to spare have many cheap partitions, and so no memory to spare.
+#[test]
+fn r10_a_large_job_finds_the_few_ranks_that_have_memory_left() {
+    let mut run = Run::new(World::named("main+tight", 400, 2));
+    while run.patches.is_empty() && run.now_ms < 15e3 {
+        run.until(run.committed + 1);
+    }
+    assert!((30..=44).contains(&empty(&run).len()), "{:?}", run.patches);
+    assert!(run.placement.ranks().all(|rank| run.placement.partitions(rank).len() <= 25));
+}
