@@ -59,6 +59,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [wary-balancer.md](wary-balancer.md): on noisy machines, wait out slow spells, price borders, and undo a patch that does harm.
 - [moves-by-reference.md](moves-by-reference.md): a moving partition's unchanged fields are read from the stores, and not sent by its old owner.
 - [leaving-sick-machines.md](leaving-sick-machines.md): a sick machine gets no work at all, and the first choice gives most of the gain; joins by cost, and drifting loads.
+- [forecasting-a-choice.md](forecasting-a-choice.md): a step is the 3-norm of load and wait; one restart, bounded learning, and why a rollback does not place afresh.
 - [long-partitions.md](long-partitions.md): an even load left cores idle; spread costly partitions, and run them first.
 - [bounded-moves.md](bounded-moves.md): credits in bytes bound a patch's memory with no deadlock; the allocator keeps more than the budget does.
 - [placing-by-cost.md](placing-by-cost.md): a large job starts again with one costly and one cheap region for each machine; when scattering wins; stragglers; the price of a patch.

@@ -83,6 +83,8 @@ Two fault tests began to fail when the order of some messages changed.
 
 ## What is left
 
+[A later entry](forecasting-a-choice.md) replaces the forecast above, and corrects what the second point says of a loss.
+
 - **The other detectors of slowness stay.** They bound the time without a commit, also for a job with no balancer, and an empty rank still votes and joins in reductions. So leaving a nearly stopped machine empty would not replace them.
 - **A rollback keeps the last choice,** and spreads the lost partitions by count. In the real run the steps of the minute after it were about a tenth slower than those before. A placement afresh would make every machine read 3 GB over its link, which takes about 12 s.
 - Plans do not prefer the holders of a partition's saved bytes, and a slow disk is no sign of sickness.
