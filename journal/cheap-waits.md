@@ -1,5 +1,7 @@
 # The cost of a checkpoint that a driver waits for
 
+This shortcut was removed in commit 4a153bd1. Under [the one rule for files](one-rule-for-files.md), no driver waits to change an input.
+
 ## The problem
 
 A driver that changes an input file first waits for a checkpoint, since the tasks that read the old

@@ -63,3 +63,27 @@ Readers on one worker still have a copy each, and admission does not count halos
   Half of that was a scan of the pending save's holders for each drained machine, which is now a set. The next run also cost 41 s, with a turn of 2.1 s, but other work had landed, and it lasted through a whole save, which alone costs 26 s.
 - **Names.** Maps are keyed by machines' names, which are strings on the heap. Comparing them was 27% of the first profile. An inline string would change a stored type's listing, and was not measured. Hashing only the set of drained machines gained nothing in that large drain (40.1 s against 39.8).
 - **The test of growth** counts allocated bytes and messages, so it misses a scan that allocates nothing.
+
+## Forty fields
+
+"Before" is b5f54848, and the changes landed together in d0731d53. The rig had 12,000 machines and 40 fields. Each figure is one run on a host with a load of 35 to 60, and some were under a profiler.
+The runs did not alternate. A quieter host gave 927 ms for the save before the changes, so the gains are uncertain by up to half. All still miss 250 ms.
+
+| Longest turn | Change | Before, ms | After, ms |
+|---|---|---|---|
+| A save | Relayed grants share one list of entries, and late ones are repeated to 2,048 ranks in a turn | 1,661 and 2,120 | 894 and 656 |
+| A save | The proof groups its packs in hash tables, as well | | 569 |
+| The loss of a machine | The same changes to grants | 1,313 and 800 | 339 and 421 |
+| The start, with zones of 16 launches | Tiles' owners are computed once for all ranks | 2,874 | 1,969 |
+| The start | None | 815 to 990 | The same |
+| Draining 1,200 after a save | The inventory's drained machines are a hash set | 629, and 18.5 s of CPU | 615, and 13.1 s |
+
+**Tried and dropped.** Inline machine names took a save from 37.4 to 34.2 s of CPU, which is within the noise. A bound on the actions of a turn gained nothing.
+Skipping repeats before a direct grant would have removed the check that direct grants leave no gap.
+
+**What is left,** by profile:
+
+- A save's entry in the log takes about 260 ms to begin the manifest, 280 ms to encode and 100 ms to count. The proof's walks take about 400 ms. Each would have to be spread over turns.
+- The start is four fifths placement's search, as above.
+- A drain takes about 250 ms to adopt the plan, 180 ms to advise ranks of their sources, 150 ms to see that the job would fit, and 380 ms to reconcile the stores.
+- Nothing was tried for the step that the driver reads, which took 37 ms against a target of 20.
