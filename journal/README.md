@@ -72,6 +72,10 @@ An entry describes the code as it was then, so it may name files that have since
 - [bundles.md](bundles.md): fields that share a history of writes share their packs, so files, syncs and the leader's work do not grow with fields.
 - [fresh-readings.md](fresh-readings.md): stores renew their evidence against rot while a long save lasts, and a slow reader's copies are replaced.
 - [fewer-bytes.md](fewer-bytes.md): pieces that shrink travel compressed, and are stored as they were.
+- [reading-ahead.md](reading-ahead.md): a move at a pause was bound by links, so its new owners read while the save ends.
+- [tails-of-saves.md](tails-of-saves.md): a fifth of a save in pieces is its tail, and no change to the router's rules shortened it.
+- [after-a-failure.md](after-a-failure.md): the half minute after a failure is mostly a replay, which sick machines slow; and cores that only seemed starved.
+- [one-quiet-host.md](one-quiet-host.md): time charged to `control` was the log's syncs behind a save; and why an old commit was faster with small tiles.
 - [saves-in-pieces.md](saves-in-pieces.md): idle links take the next piece, and stores pass it on, so a save no longer waits for its slowest machine. It replaced stripes.
 - [striped-checkpoints.md](striped-checkpoints.md): a save waited for its worst link; relays failed, six links halved it, and an even pace beat the throttle.
 - [checkpoint-cost.md](checkpoint-cost.md): between machines the cost is the network's, whatever we tried; saving sooner lengthens the interval.

@@ -55,7 +55,7 @@ In 1,000 random seeds with faults, 154 of 10,545 moves read stores. Most of thei
 ## What is left
 
 - **Only 12 to 22% of the bytes were on the new owner's own disk.** Links are full during a save, so reading ahead would only move those 3 s into it. They go only if the next owner is one of the piece's holders.
-  That needs either a balancer that prefers holders, which are six of the machines, or new sets of three. Neither was tried.
+  That needs either a balancer that prefers holders, which are six of the machines, or new sets of three. Neither was tried. Real saves turned out to have idle tails, so new owners now [read ahead](reading-ahead.md).
 - **A reading is whole or nothing.** If one pack has no sound copy, that worker's partitions all come from their old owners.
 - **If every holder is slow, the old owner is not asked.** On a fast network with slow disks, a move of constant fields may therefore be slower than before. That was not measured.
 - **Advice is sent once.** A rank that is away at that moment, as during a change of leader, gets everything from the old owners.

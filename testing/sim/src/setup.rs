@@ -65,6 +65,8 @@ pub struct Setup {
     pub move_budget: u64,
     /// If set, workers report a state of this size, so that checkpoints are planned as for a large job.
     pub reported_state_bytes: Option<u64>,
+    /// The same for each partition, so that moves are priced as for a large job.
+    pub reported_partition_bytes: Option<u64>,
     /// If set, grants go down the reduction tree in jobs with this many ranks.
     pub relay_from: Option<usize>,
     /// Whether to print every message, entry and fault.
@@ -91,6 +93,7 @@ impl Setup {
             reuses_ports: dice.one_in(2),
             move_budget: dice.choose(&[1 << 10, 16 << 10, 4 << 20]),
             reported_state_bytes: None,
+            reported_partition_bytes: None,
             relay_from: RELAY_SEEDS.contains(&(seed % 100_000)).then_some(2),
             trace: false,
             trace_frames: false,

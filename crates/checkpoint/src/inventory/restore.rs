@@ -27,17 +27,19 @@ impl Inventory {
         reader: &MachineName,
         partitions: &[PartitionId],
     ) -> Result<Vec<PackRead>, Vec<MachineName>> {
-        self.plan_reads(manifest, reader, partitions, &mut Queues::new())
+        let (reads, lost) = self.plan_reads(manifest, reader, partitions, &mut Queues::new());
+        lost.is_empty().then_some(reads).ok_or_else(|| self.needed_for(manifest, lost.into_iter()))
     }
 
-    /// The same for one of many readers, which share the holders evenly if they share `queues`.
+    /// The same for one of many readers, which share the holders evenly if they share `queues`. It gives
+    /// the reads that are possible, and the packs that no machine has.
     pub fn plan_reads<'a>(
         &'a self,
         manifest: &Manifest,
         reader: &MachineName,
         partitions: &[PartitionId],
         queues: &mut Queues<'a>,
-    ) -> Result<Vec<PackRead>, Vec<MachineName>> {
+    ) -> (Vec<PackRead>, Vec<PackId>) {
         let mut wanted = BTreeMap::<PackId, Vec<PartitionId>>::new();
         for (&field, &checkpoint) in manifest.sources() {
             let cut = manifest.cut(checkpoint, field);
@@ -49,10 +51,9 @@ impl Inventory {
                 }
             }
         }
-        if wanted.keys().any(|&pack| self.copies.get(pack).is_none()) {
-            return Err(self.needed_for(manifest, wanted.into_keys()));
-        }
-        Ok(wanted.iter().flat_map(|(&pack, it)| self.reads(pack, it, reader, queues)).collect())
+        let lost = wanted.extract_if(.., |&pack, _| self.copies.get(pack).is_none());
+        let lost = lost.map(|it| it.0).collect();
+        (wanted.iter().flat_map(|(&pack, it)| self.reads(pack, it, reader, queues)).collect(), lost)
     }
 
     /// The machines that may hold packs of the saved checkpoint which no connected machine has.

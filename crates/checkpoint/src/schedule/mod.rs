@@ -279,6 +279,11 @@ impl Schedule {
         self.pending.iter_mut().for_each(|it| it.waited_from_ms = it.waited_from_ms.max(from_ms));
     }
 
+    /// Whether the pending checkpoint has had half of the time that it should take.
+    pub fn is_half_over(&self, now_ms: u64) -> bool {
+        self.pending.is_some_and(|it| now_ms >= it.reached_ms + self.duration_ms() / 2)
+    }
+
     /// Whether the pending checkpoint has taken so long that it should be abandoned.
     pub fn is_overdue(&self, now_ms: u64) -> bool {
         self.pending.is_some_and(|it| now_ms.saturating_sub(it.waited_from_ms) > self.timeout_ms())

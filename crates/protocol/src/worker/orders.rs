@@ -64,7 +64,8 @@ pub enum ToWorker {
     /// for an unknown job, which may be another cluster's.
     IsCurrent(Option<bool>),
     /// Where stores hold the partitions that the patch at this position brings. It precedes that grant.
-    Sources(Assignment, Position, Vec<PackRead>),
+    /// With no position, the patch is planned for the end of the job's pause, and they are to be read now.
+    Sources(Assignment, Option<Position>, Vec<PackRead>),
     /// To the root: every rank is to run these blocks, so pass them down the reduction tree.
     Relay(Grant),
 }

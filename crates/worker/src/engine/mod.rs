@@ -183,7 +183,8 @@ impl Engine {
             }
             _ if !self.welcomed => {}
             ToWorker::Join(join) => self.on_join(*join),
-            ToWorker::Sources(to, position, reads) => self.sources.push((to, position, reads)),
+            ToWorker::Sources(to, Some(at), reads) => self.sources.push((to, at, reads)),
+            ToWorker::Sources(to, None, reads) => self.in_assignment(to, |it| it.read_ahead(reads)),
             ToWorker::Grant(grant) => {
                 for (to, position, reads) in std::mem::take(&mut self.sources) {
                     self.in_assignment(to, |run| run.on_sources(position, reads));

@@ -364,6 +364,11 @@ impl World {
                     report.state_bytes =
                         self.setup.reported_state_bytes.unwrap_or(report.state_bytes);
                 }
+                if let FromWorker::Loads(_, loads) = &mut message
+                    && let Some(bytes) = self.setup.reported_partition_bytes
+                {
+                    loads.partitions.iter_mut().for_each(|it| it.state_bytes = bytes);
+                }
                 if let FromWorker::WorkerFault(_, fault) = &message {
                     self.count_worker_fault(fault);
                 }

@@ -295,3 +295,47 @@ fn a_patch_at_a_pause_outlives_any_loss_at_any_stage() {
         assert_eq!(rollbacks(&conclude(world)), u64::from(case % 4 < 2), "case {case}");
     }
 }
+
+/// A balanced ring whose state is too large for a stopping move. A machine slows down after its first
+/// pause. It runs until a worker begins to read during a later one, and returns that worker.
+fn reading_ahead() -> (World, Pid) {
+    let quick = Setup { move_budget: 1 << 10, task_time: 5 * MS, cores_max: 1, ..setup(0, 6) };
+    let [reported_state_bytes, reported_partition_bytes] = [336 << 20, 56 << 20].map(Some);
+    let mut world =
+        World::new(Setup { reported_state_bytes, reported_partition_bytes, latency: MS, ..quick });
+    world.run_for(2 * SECOND);
+    for host in world.machine_hosts() {
+        world.set_rates(host, Rates { link: SECOND / 8, disk: SECOND / 32 });
+    }
+    let spec = JobSpec { work_lost_max_ms: Some(5_000), workers: Some(4), ..job_spec(NAME) };
+    world.add_job(spec, ring_with_table(1, 24, 1200), false);
+    wait_for_event(&mut world, is_saved);
+    let slow = wait(&mut world, |it| if let Moment::Task(pid, _) = it { Some(*pid) } else { None });
+    world.slow_down(world.host_of(slow), 2);
+    let reader =
+        wait(&mut world, |it| if let Moment::Restoring(pid) = it { Some(*pid) } else { None });
+    (world, reader)
+}
+
+#[test]
+fn new_owners_read_during_a_pause_and_their_patch_outlives_any_loss_meanwhile() {
+    for case in 0..6 {
+        let (mut world, reader) = reading_ahead();
+        assert!(!world.events(JOB).iter().any(|it| matches!(it.kind, EventKind::Patched { .. })));
+        let workers = world.pids(Role::Worker).into_iter().filter(|&it| it != reader);
+        let (busy, idle): (Vec<_>, Vec<_>) =
+            workers.partition(|&it| world.assignment_of(it).is_some());
+        match case {
+            0 => {}
+            1 => world.kill(world.leader().unwrap()),
+            2 => world.power_off(world.host_of(idle[0])),
+            3 => world.kill(reader),
+            4 => world.kill(busy[0]),
+            _ => world.power_off(world.host_of(busy[1])),
+        }
+        world.run_for(30 * SECOND);
+        let counts = conclude(world);
+        assert_eq!(rollbacks(&counts), u64::from(case > 2), "case {case}");
+        assert!(case > 0 || counts[READ] > 0 && !counts.contains_key(NOT_READ));
+    }
+}

@@ -92,6 +92,11 @@ impl Checkpointer {
         self.schedule.iter_mut().for_each(Schedule::on_withdrawn);
     }
 
+    /// See [`Schedule::is_half_over`].
+    pub fn is_half_over(&self, now_ms: u64) -> bool {
+        self.schedule.as_ref().is_some_and(|it| it.is_half_over(now_ms))
+    }
+
     /// Whether an acknowledgement is in flight.
     pub fn is_acknowledging(&self, out: &Output) -> bool {
         !out.is_applied(self.acknowledgement)

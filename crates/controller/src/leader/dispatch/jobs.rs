@@ -90,7 +90,7 @@ impl Leader {
         }
         let (led, turn) = &mut self.turn_for(state, job);
         if attempt.is_some() {
-            led.sources.advise(job, turn.registry, turn.inventory, now.ms, turn.out);
+            led.sources.advise(turn);
             led.ranks.follow_state(turn);
             led.checkpoints.follow_state(job, now.ms);
             led.cap.count_progress(job, led.ranks.watermark().is_some(), now);
@@ -107,7 +107,6 @@ impl Leader {
         if led.ranks.attempt().is_some() {
             led.cap.count_progress(job, led.ranks.watermark().is_some(), now);
             led.committer.count_logged(now, turn.out);
-            led.sources.time(job, led.ranks.finished(), now.ms);
             led.committer.note_unsaved(led.cap.unsaved_to_log());
             let applies = led.checkpoints.does_cap_apply(state, job);
             // An acknowledgement in flight may bring back a cap that was let go. A commit that was
@@ -157,14 +156,8 @@ impl Leader {
             self.review_checkpoints(state, job);
             self.review_recovery(state, job);
             if job.spec.balance {
-                balance::review(
-                    self.jobs.touch(job.id),
-                    job,
-                    &self.health,
-                    false,
-                    self.now,
-                    &mut self.out,
-                );
+                let (led, turn) = &mut self.turn_for(state, job);
+                balance::review(led, false, turn);
             }
         }
     }
@@ -228,7 +221,7 @@ impl Leader {
                 let advance = led.committer.advance_to(ranks, pending.until, expects_patch, turn);
                 if advance.is_some() || pending.until <= job.run.committed {
                     if job.is_paused_for_save() && job.spec.balance {
-                        balance::review(led, job, turn.health, true, now, turn.out);
+                        balance::review(led, true, turn);
                     }
                     let task_times = led.recovery.task_times();
                     led.checkpoints.acknowledge(safety, advance, task_times, &led.cap, turn);

@@ -7,21 +7,19 @@ use stencil_protocol::worker::ToWorker;
 
 use crate::Action;
 use crate::leader::coordinator::JobCoordinator;
-use crate::leader::health::Health;
-use crate::leader::{Clock, Output};
-use crate::state::{AttemptOp, Job, PlannedPatch};
+use crate::leader::turn::Turn;
+use crate::state::{AttemptOp, PlannedPatch};
 
 /// Polls the job's balancer once. It may ask for the partitions' costs, for a plan to be made on
 /// another thread, or for a patch to be logged. If the leader `is_acknowledging` a paused checkpoint
 /// in this turn, that patch stands directly behind the checkpoint.
-pub fn review(
-    led: &mut JobCoordinator,
-    job: &Job,
-    health: &Health,
-    is_acknowledging: bool,
-    now: Clock,
-    out: &mut Output,
-) {
+pub fn review(led: &mut JobCoordinator, is_acknowledging: bool, turn: &mut Turn) {
+    // The plan for a pause may change for half of it. Then its new owners begin to read.
+    let is_settled = turn.job.is_paused_for_save() && led.checkpoints.is_half_over(turn.now.ms);
+    if let Some(plan) = led.balancer.plan_for_pause().filter(|_| is_settled && !is_acknowledging) {
+        return led.sources.read_ahead(plan, turn);
+    }
+    let Turn { job, health, now, out, .. } = turn;
     let (run, iterations) = (&job.run, job.run.committed_mark.iteration.0);
     // More loops may follow the driver's present one, unless it has declared the job's length.
     let loop_end = led.driver.expected_iterations().map(|end| end.0.max(2 * iterations));

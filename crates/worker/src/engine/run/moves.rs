@@ -128,6 +128,12 @@ impl Run {
         self.transfers.sources.insert(position, reads);
     }
 
+    pub fn read_ahead(&mut self, reads: Vec<PackRead>) {
+        if self.restored.is_some() {
+            self.transfers.read_ahead(reads, &mut Frames(&self.context, &mut self.outbox));
+        }
+    }
+
     /// Takes the fields that were read for a patch.
     pub(super) fn on_loaded(&mut self, pieces: Vec<SavedField>) {
         self.transfers.on_read(pieces, &mut Frames(&self.context, &mut self.outbox));

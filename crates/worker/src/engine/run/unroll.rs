@@ -210,6 +210,7 @@ impl Run {
             Order::Instantiate(_) if self.unroller.has_left() => {}
             Order::Instantiate(instance) => {
                 self.unroller.zones.enter(epoch);
+                self.transfers.on_block();
                 if self.begin_block(instance).is_none() {
                     self.outbox.inconsistent(format!(
                         "order {position} names an unknown template or value"

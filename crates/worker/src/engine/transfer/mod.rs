@@ -21,6 +21,8 @@
 //! and the sender keeps everything until it hears which fields are *loaded*. A reading always ends, so
 //! every offer is still made. Such fields need no credit. A job with checkpoints may hold each field
 //! twice, and one that is leaving or arriving unchanged is held once, so both fit in that room.
+//! The same holds while the job pauses for a save, so the reading for a planned patch may begin then
+//! (`journal/reading-ahead.md`).
 //!
 //! This module knows nothing of the tape, of tasks or of threads.
 
@@ -30,12 +32,12 @@ mod saved;
 mod sender;
 mod stream;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_model::{FieldId, PartitionId};
 use stencil_protocol::peer::Transfer;
 use stencil_protocol::worker::{PackRead, SavedField};
-use stencil_protocol::{Position, RankId};
+use stencil_protocol::{CheckpointId, PackId, Position, RankId};
 
 use self::receiver::Receiver;
 use self::saved::SavedFields;
@@ -116,14 +118,31 @@ impl Patch {
     fn has_offered_all(&self) -> bool {
         self.unstopped == Some(0) && self.kept.is_empty()
     }
+}
 
-    /// Tells the senders that wait which of their fields are among `pieces`.
-    fn end_reading(&mut self, pieces: Vec<SavedField>, post: &mut impl Post) {
-        for (id, fields) in self.saved.end(pieces) {
-            if let Some(from) = self.receiver.source(id) {
-                post.send(from, self.stamp, id, Transfer::Loaded(fields), |_| {});
-            }
+/// What stores have given, until a patch takes it.
+#[derive(Default)]
+struct Reading {
+    is_running: bool,
+    pieces: Vec<SavedField>,
+}
+
+impl Reading {
+    /// Begins to read the parts of `reads` that it lacks, and that are `wanted`.
+    fn begin(
+        &mut self,
+        mut reads: Vec<PackRead>,
+        wanted: impl Fn(PartitionId, FieldId, CheckpointId) -> bool,
+        post: &mut impl Post,
+    ) {
+        let held = BTreeSet::from_iter(self.pieces.iter().map(|it| (it.0, it.1, it.2)));
+        for PackRead { pack: PackId { field, checkpoint, .. }, partitions, .. } in &mut reads {
+            let part = |id| (id, *field, *checkpoint);
+            partitions.retain(|&id| wanted(id, *field, *checkpoint) && !held.contains(&part(id)));
         }
+        reads.retain(|read| !read.partitions.is_empty());
+        self.is_running = !reads.is_empty();
+        self.is_running.then(|| post.read(reads));
     }
 }
 
@@ -139,6 +158,7 @@ pub struct Transfers {
     /// Every patch before this position is finished.
     finished: Position,
     sender: Sender,
+    reading: Reading,
     /// Where the leader expects the saved fields of each patch's arrivals to be.
     pub sources: BTreeMap<Position, Vec<PackRead>>,
 }
@@ -146,8 +166,8 @@ pub struct Transfers {
 impl Transfers {
     pub fn new(budget: Budget) -> Self {
         assert!(budget.0 > 0, "with no budget, two full workers could not swap partitions");
-        let (patches, finished, sender, sources) = Default::default();
-        Self { budget, patches, finished, sender, sources }
+        let (patches, finished, sender, reading, sources) = Default::default();
+        Self { budget, patches, finished, sender, reading, sources }
     }
 
     /// Learns of a patch that sends away so many partitions, and brings these from these ranks.
@@ -187,14 +207,30 @@ impl Transfers {
         }
     }
 
-    /// Takes what [`Post::read`] has found, which is nothing if it failed.
-    pub fn on_read(&mut self, pieces: Vec<SavedField>, post: &mut impl Post) {
-        self.patches.values_mut().next().expect("its patch waits").end_reading(pieces, post);
+    /// Takes the latest advice on what a planned patch would bring, unless it is busy. Advice is repeated.
+    pub fn read_ahead(&mut self, reads: Vec<PackRead>, post: &mut impl Post) {
+        if self.patches.is_empty() && !self.reading.is_running {
+            let planned = BTreeSet::from_iter(reads.iter().flat_map(|it| &it.partitions));
+            self.reading.pieces.retain(|it| planned.contains(&it.0));
+            self.reading.begin(reads, |_, _, _| true, post);
+        }
     }
 
-    /// Whether arrivals wait for [`Self::on_read`].
+    /// Frees what was read ahead, if the job goes on with no patch.
+    pub fn on_block(&mut self) {
+        self.reading.pieces.retain(|_| !self.patches.is_empty());
+    }
+
+    /// Takes what [`Post::read`] has found, which is nothing if it failed.
+    pub fn on_read(&mut self, pieces: Vec<SavedField>, post: &mut impl Post) {
+        self.reading.is_running = false;
+        self.reading.pieces.extend(pieces);
+        self.advance(post);
+    }
+
+    /// Whether arrivals may wait for [`Self::on_read`].
     pub fn is_reading(&self) -> bool {
-        self.patches.values().next().is_some_and(|earliest| earliest.saved.is_reading())
+        self.reading.is_running
     }
 
     /// Takes a message about partition `id`, and returns the partition if that completes it. Repeats
@@ -245,11 +281,23 @@ impl Transfers {
     fn advance(&mut self, post: &mut impl Post) {
         while let Some(mut earliest) = self.patches.first_entry() {
             let (position, patch) = (*earliest.key(), earliest.get_mut());
+            let saved = &mut patch.saved;
             // Departures that have stopped no longer keep a second copy of any field.
-            if patch.unstopped == Some(0) && patch.saved.is_due(patch.receiver.unoffered()) {
-                match patch.saved.begin(self.sources.remove(&position).unwrap_or_default()) {
-                    reads if reads.is_empty() => patch.end_reading(Vec::new(), post),
-                    reads => post.read(reads),
+            let is_due = patch.unstopped == Some(0) && saved.is_due(patch.receiver.unoffered());
+            if is_due && !self.reading.is_running {
+                saved.has_begun = true;
+                let sources = self.sources.remove(&position).unwrap_or_default();
+                self.reading.begin(
+                    sources,
+                    |id, it, since| saved.is_unchanged(id, it, since),
+                    post,
+                );
+            }
+            if saved.has_begun && !self.reading.is_running {
+                for (id, fields) in saved.end(std::mem::take(&mut self.reading.pieces)) {
+                    if let Some(from) = patch.receiver.source(id) {
+                        post.send(from, patch.stamp, id, Transfer::Loaded(fields), |_| {});
+                    }
                 }
             }
             if let Some(limit) = patch.credit_limit(self.budget) {

@@ -6,14 +6,14 @@ use std::collections::BTreeMap;
 use stencil_model::{Buffer, FieldId, PartitionId};
 use stencil_protocol::CheckpointId;
 use stencil_protocol::peer::Unchanged;
-use stencil_protocol::worker::{PackRead, SavedField};
+use stencil_protocol::worker::SavedField;
 
 /// One patch's reading. It is made once, when every sender has been heard.
 #[derive(Default)]
 pub struct SavedFields {
     /// What the senders that wait for an answer have said.
     unchanged: BTreeMap<PartitionId, Unchanged>,
-    has_begun: bool,
+    pub has_begun: bool,
     /// What has been read, until the rest of each partition comes.
     loaded: BTreeMap<PartitionId, Vec<(FieldId, Buffer)>>,
     pub bytes: u64,
@@ -26,24 +26,9 @@ impl SavedFields {
         }
     }
 
-    /// Whether senders wait for a reading that has begun.
-    pub fn is_reading(&self) -> bool {
-        self.has_begun && !self.unchanged.is_empty()
-    }
-
     /// Whether to begin, if this many arriving partitions have not been offered.
     pub fn is_due(&self, unoffered: usize) -> bool {
         !self.has_begun && unoffered > 0 && self.unchanged.len() == unoffered
-    }
-
-    /// Returns the parts of `sources` that are still true.
-    pub fn begin(&mut self, mut sources: Vec<PackRead>) -> Vec<PackRead> {
-        self.has_begun = true;
-        for PackRead { pack, partitions, .. } in &mut sources {
-            partitions.retain(|&id| self.is_unchanged(id, pack.field, pack.checkpoint));
-        }
-        sources.retain(|read| !read.partitions.is_empty());
-        sources
     }
 
     /// Takes what was read. Returns each partition whose sender waits, with the fields that it can leave out.
@@ -62,7 +47,7 @@ impl SavedFields {
         self.loaded.remove(&id).unwrap_or_default()
     }
 
-    fn is_unchanged(&self, id: PartitionId, field: FieldId, since: CheckpointId) -> bool {
+    pub fn is_unchanged(&self, id: PartitionId, field: FieldId, since: CheckpointId) -> bool {
         self.unchanged.get(&id).is_some_and(|fields| fields.get(&field) == Some(&since))
     }
 }

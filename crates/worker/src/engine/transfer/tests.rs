@@ -74,14 +74,18 @@ fn sources(count: usize) -> Vec<PackRead> {
 /// Returns how many partitions were read.
 fn end_read(worker: &mut (Transfers, Links), all: &[(usize, [usize; 4])], fails: bool) -> usize {
     let (transfers, links) = worker;
-    let asked = links.1.take().unwrap().into_iter().flat_map(|it| it.partitions);
-    let read = Vec::from_iter(asked.inspect(|id| assert_eq!(id.0 % 3, 2)).filter(|_| !fails));
-    let pieces = read.iter().flat_map(|&id| in_stores(id, all[id.index()].0));
+    let asked = Vec::from_iter(links.1.take().unwrap().into_iter().flat_map(|it| it.partitions));
+    let is_for_patch = transfers.patches.values().any(|it| it.saved.has_begun);
+    assert!(!is_for_patch || asked.iter().all(|id| id.0 % 3 == 2));
+    let read = if fails { Vec::new() } else { asked };
+    // What stores have of a partition that was never saved, or was written since, would be wrong.
+    let pieces = read.iter().flat_map(|&id| in_stores(id, all[id.index()].0 + 2 - id.index() % 3));
     transfers.on_read(pieces.collect(), links);
     read.len()
 }
 
 enum Event {
+    ReadAhead(usize),
     Read(usize),
     Begin(usize),
     Stop(usize),
@@ -89,12 +93,13 @@ enum Event {
 }
 
 /// Each partition has a size, and an owner before and after each of the patches. `choices` decide
-/// the order of events, and which readings fail. Returns how many fields were read from stores.
+/// the order of events, and which readings fail. Each worker is told so many times to
+/// read every partition ahead. Returns how many fields were read from stores.
 #[allow(clippy::too_many_lines, reason = "it is one loop over every kind of event")]
 fn exchange(
     budget: u64,
     partitions: &[(usize, [usize; 4])],
-    is_saved: bool,
+    (is_saved, reads_ahead): (bool, u32),
     choices: &[(Index, bool)],
 ) -> usize {
     let (patches, mut loaded) = (3, 0);
@@ -108,7 +113,7 @@ fn exchange(
     let mut workers: [_; WORKERS] =
         std::array::from_fn(|_| (Transfers::new(Budget(budget)), Links::default()));
     let mut held: [u64; WORKERS] = std::array::from_fn(|worker| share(worker, 0));
-    let mut begun = [0; WORKERS];
+    let (mut begun, mut advice) = ([0; WORKERS], [reads_ahead; WORKERS]);
     // The next patch of each partition, and the partition unless it is on its way.
     let mut at = Vec::from_iter(ids().map(|id| (0, Some(partition(id, partitions[id].0)))));
     if is_saved {
@@ -124,10 +129,16 @@ fn exchange(
         events.extend((0..WORKERS).filter(|&worker| begun[worker] < patches).map(Event::Begin));
         events.extend(ids().filter(can_stop).map(Event::Stop));
         events.extend((0..WORKERS).filter(|&it| workers[it].1.1.is_some()).map(Event::Read));
+        events.extend((0..WORKERS).filter(|&it| advice[it] > 0).map(Event::ReadAhead));
         if events.is_empty() {
             break;
         }
         match *choice.get(&events) {
+            Event::ReadAhead(worker) => {
+                let (transfers, links) = &mut workers[worker];
+                transfers.read_ahead(sources(partitions.len()), links);
+                advice[worker] -= 1;
+            }
             Event::Read(worker) => loaded += end_read(&mut workers[worker], partitions, *repeats),
             Event::Begin(worker) => {
                 let (patch, (transfers, links)) = (begun[worker], &mut workers[worker]);
@@ -193,8 +204,9 @@ proptest! {
         partitions in prop::collection::vec((0..300usize, prop::array::uniform4(0..WORKERS)), 1..12),
         choices in prop::collection::vec(any::<(Index, bool)>(), 1..200),
     ) {
-        exchange(budget, &partitions, false, &choices);
-        exchange(budget, &partitions, true, &choices);
+        exchange(budget, &partitions, (false, 0), &choices);
+        exchange(budget, &partitions, (true, 0), &choices);
+        exchange(budget, &partitions, (true, 3), &choices);
     }
 
     /// A cycle, a swap and another cycle, of partitions that are far larger than the budget.
@@ -204,7 +216,7 @@ proptest! {
         choices in prop::collection::vec(any::<(Index, bool)>(), 1..200),
     ) {
         let owners = |first| [first, (first + 1) % 4, ((first + 1) % 4) ^ 1, first];
-        exchange(budget, &Vec::from_iter((0..4).map(|first| (500, owners(first)))), false, &choices);
+        exchange(budget, &Vec::from_iter((0..4).map(|first| (500, owners(first)))), (false, 0), &choices);
     }
 
     #[test]
@@ -215,6 +227,44 @@ proptest! {
         let partitions = Vec::from_iter((0..12).map(|id| (500, owners(id % 4))));
         let moves = |(_, it): &(_, [usize; 4])| it.windows(2).filter(|it| it[0] != it[1]).count();
         let saved: usize = partitions.iter().skip(2).step_by(3).map(moves).sum();
-        prop_assert_eq!(exchange(40, &partitions, true, &choices), saved);
+        prop_assert_eq!(exchange(40, &partitions, (true, 0), &choices), saved);
     }
+}
+
+/// A worker that has read ahead the first three partitions, in two turns.
+fn after_reading_ahead() -> (Transfers, Links) {
+    let mut worker = (Transfers::new(Budget(40)), Links::default());
+    let counts = [2, 3].map(|count| {
+        worker.0.read_ahead(sources(count), &mut worker.1);
+        end_read(&mut worker, &[(500, [0; 4]); 3], false)
+    });
+    assert_eq!(counts, [2, 1]);
+    worker
+}
+
+#[test]
+fn a_patch_reads_only_what_was_not_read_ahead() {
+    let (mut transfers, mut links) = after_reading_ahead();
+    let arrivals = [2, 5].map(PartitionId);
+    transfers.sources.insert(Position(0), sources(6));
+    transfers.begin(stamp(0), 0, arrivals.into_iter().map(|id| (id, RankId(1))), &mut links);
+    transfers.on_block();
+    for id in arrivals {
+        let unchanged = Transfer::Unchanged([(FieldId(0), SAVED)].into());
+        transfers.on_message(stamp(0), id, unchanged, &[], &mut links).unwrap();
+    }
+    assert_eq!(links.1.take().unwrap()[0].partitions, [PartitionId(5)]);
+    transfers.on_read(Vec::new(), &mut links);
+    let answers = Vec::from_iter(links.0[1].iter().map(|it| format!("{:?}", it.2)));
+    assert_eq!(answers, [vec![FieldId(0)], vec![]].map(|it| format!("{:?}", Transfer::Loaded(it))));
+}
+
+#[test]
+fn what_was_read_ahead_is_freed_if_the_plan_changes_or_the_job_goes_on() {
+    let (mut transfers, mut links) = after_reading_ahead();
+    transfers.read_ahead(sources(1), &mut links);
+    assert!(links.1.is_none() && transfers.reading.pieces.iter().all(|it| it.0 == PartitionId(0)));
+    assert!(!transfers.reading.pieces.is_empty());
+    transfers.on_block();
+    assert!(transfers.reading.pieces.is_empty());
 }
