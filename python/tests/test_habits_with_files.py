@@ -126,3 +126,58 @@ def test_but_not_one_that_the_job_has_read(venue: dict[str, Any], step_of_read: 
     with pytest.raises(stencil.JobFailed, match="old/inner/a`, which the job has read"):
         run(deed, **venue)
     assert Path("old/inner/a").read_text() == "1\n"
+
+
+RESTART = {
+    "text": ("get('restart')", "put('restart', first + 1)"),
+    "numpy": ("int(np.load('restart'))", "np.save(open('restart', 'wb'), first + 1)"),
+    "netcdf": (
+        "(it := netCDF4.Dataset('restart')).n + bool(it.close())",
+        "(it := netCDF4.Dataset('restart', 'w')).setncattr('n', first + 1), it.close()",
+    ),
+}
+
+
+def restarting(kind: str) -> str:
+    load, save = RESTART[kind]
+    return script(
+        f"step == 3 and ({save})", f"first = {load} if os.path.exists('restart') else 0", "first"
+    )
+
+
+@pytest.mark.parametrize("how", ["python", "run"])
+@pytest.mark.parametrize("kind", RESTART)
+def test_a_script_may_save_over_the_file_that_it_began_with(
+    drive: Drive,  # noqa: F811
+    cluster: Cluster,
+    tmp_path: Path,
+    how: str,
+    kind: str,
+) -> None:
+    text = restarting(kind)
+    assert drive(how, text)[0] == "0 0"
+    drive(how, text, "die2", code=9)
+    assert drive(how, text)[0] == "0 1"
+    earlier = (tmp_path / "restart").read_bytes()
+    drive(how, text, "die4", code=9)
+    assert "has replaced since" in drive(how, text, code=1 + 2 * (how == "run"))[1]
+    if how == "run":
+        (tmp_path / "restart").write_bytes(earlier)
+    else:
+        cluster.run("cancel", tmp_path.name)
+    assert drive(how, text)[0] == ("0 2" if how == "run" else "0 3")
+
+
+def test_its_resume_does_not_start_from_the_later_one(
+    drive: Drive,  # noqa: F811
+    cluster: Cluster,
+    tmp_path: Path,
+) -> None:
+    put(tmp_path / "restart", 5)
+    drive("run", text := restarting("text"), "die1", code=9)
+    cluster.run("export", tmp_path.name, tmp_path / "export")
+    drive("run", text)
+    cluster.run("resume", tmp_path / "export")
+    assert "has replaced since" in drive("run", text, code=3)[1]
+    put(tmp_path / "restart", 5)
+    assert drive("run", text)[0] == "0 5"

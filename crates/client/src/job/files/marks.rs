@@ -11,21 +11,26 @@ use stencil_durable::sync_changes;
 use stencil_paths::notes::Note;
 use stencil_paths::stores::name_for;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Stores {
     pub job: u64,
     /// The job from whose export it was resumed.
     pub exported: Option<u64>,
     /// Gives the user's folder for the notes of the files in a folder.
-    pub find: fn(&Path) -> Option<PathBuf>,
+    pub find: Option<fn(&Path) -> Option<PathBuf>>,
     /// A folder that links to each store, so that it can be deleted.
     pub links: PathBuf,
 }
 
 impl Stores {
+    /// That which outlasts the user's jobs.
+    pub fn of_user(&self, path: &str) -> Option<PathBuf> {
+        self.find?(stencil_model::folder_of(path).as_ref())
+    }
+
     /// That in which `job` keeps its notes of `path`.
     pub fn of(&self, job: u64, path: &str) -> Option<PathBuf> {
-        Some((self.find)(stencil_model::folder_of(path).as_ref())?.join(job.to_string()))
+        Some(self.of_user(path)?.join(job.to_string()))
     }
 
     pub fn make(&self, store: &Path) -> io::Result<()> {

@@ -189,7 +189,7 @@ impl Job {
             let exported =
                 past.origin.as_ref().and_then(|it| it.contents.description.jobs().next());
             let links = folder.with_extension("stores");
-            let stores = Stores { job: job.0, exported, find: tools.marks, links };
+            let stores = Stores { job: job.0, exported, find: Some(tools.marks), links };
             // A mended script may no longer read those files.
             [READ, LOG].into_iter().for_each(|kind| stores.clear(kind));
             watch.trail.open(stores.clone(), past.logged > StatementId::default());

@@ -19,6 +19,8 @@ pub(super) struct Rule {
     drafts: BTreeMap<String, bool>,
     logs: BTreeSet<String>,
     read: BTreeSet<String>,
+    /// Those that it has read only before its first step had ended. It may still replace them.
+    read_at_start: Option<BTreeSet<String>>,
     /// The names that the script has missed, and the folders that it has listed, since its first launch.
     asked: BTreeSet<String>,
     /// The new names of files that were no drafts, and whether such a rename has just begun.
@@ -72,11 +74,13 @@ impl Rule {
     fn breach(&self, path: &str, access: FileAccess, found: Found) -> Option<Breach> {
         let is_input = |it| !self.is_catching_up && self.inputs.contains(it);
         let is_opened = self.opened.as_ref().is_some_and(|it| it.0 == path && it.1.len.is_some());
+        let is_restart_file = self.read_at_start.as_ref().is_some_and(|it| it.contains(path));
         match access {
             FileAccess::Look => None,
             FileAccess::Read if self.moved.contains(path) => Some(Breach::Updates),
             FileAccess::Read => self.logs.contains(path).then_some(Breach::ReadsLog),
             FileAccess::Remove if found.len.is_none() => None,
+            FileAccess::Replace if is_restart_file && !is_input(path) => None,
             _ if is_input(path) || self.read.contains(path) => Some(Breach::ChangesRead),
             _ if found.len.is_some() == (access == FileAccess::Remove) => {
                 is_input(folder_of(path)).then_some(Breach::ChangesListed)
@@ -95,6 +99,7 @@ impl Rule {
         match (access, self.is_draft(path, found)) {
             (FileAccess::Look, _) | (FileAccess::Read | FileAccess::Add, true) => {}
             (FileAccess::Read, false) => {
+                self.read_at_start.as_mut().map(|it| it.remove(path));
                 // A rerun compares its kernels' code, and a script is often edited while it runs.
                 if found.len.is_some() && !path.ends_with(".py") && self.read.insert(path.into()) {
                     self.untold.push((READ, path.into()));
@@ -122,6 +127,9 @@ impl Rule {
     }
 
     pub fn begin_draft(&mut self, path: &str) {
+        if self.read_at_start.as_mut().is_some_and(|it| it.remove(path)) {
+            self.read.remove(path);
+        }
         self.logs.remove(path);
         self.short_logs.remove(path);
         self.moved.remove(path);
@@ -168,6 +176,7 @@ impl Rule {
     /// Returns the drafts that the script has opened again to update them.
     pub fn end_step(&mut self) -> Vec<String> {
         self.settle();
+        self.read_at_start.get_or_insert_with(|| self.read.clone());
         (self.unheard_since_ms, self.of_tasks) = Default::default();
         std::mem::take(&mut self.drafts).into_iter().filter(|it| it.1).map(|it| it.0).collect()
     }
@@ -181,13 +190,15 @@ mod tests {
     #[test]
     fn a_script_may_do_anything_to_a_draft_and_may_replace_only_what_it_has_not_read() {
         let found = Found { len: Some(1), changed_ms: 0 };
-        let cases: [(&[&[FileAccess]], _); 9] = [
+        let cases: [(&[&[FileAccess]], _); 11] = [
             (&[&[Replace, Read, Update, Add, Read, Remove], &[Replace, Read]], None),
             (&[&[Replace], &[Add, Look], &[Replace], &[Remove]], None),
             (&[&[Replace], &[Read], &[Read]], None),
             (&[&[Add], &[Replace], &[Read]], None),
             (&[&[Read, Replace]], Some(Breach::ChangesRead)),
             (&[&[Replace], &[Read], &[Remove]], Some(Breach::ChangesRead)),
+            (&[&[Read], &[Replace], &[Replace]], None),
+            (&[&[Read], &[Read], &[Replace]], Some(Breach::ChangesRead)),
             (&[&[Read, Add]], Some(Breach::ChangesRead)),
             (&[&[Replace], &[Update]], Some(Breach::Updates)),
             (&[&[Replace], &[Add, Read]], Some(Breach::ReadsLog)),

@@ -5,11 +5,15 @@
 //! driver may die first. So a note is written before the change, by whichever thread is told of it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use stencil_model::files::Version;
 use stencil_model::{Iteration, folder_of};
+use stencil_paths::notes::Note;
+use stencil_paths::{Access, Versions, unobserved};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::access::{FileAccess, Found};
 use super::marks::Stores;
@@ -65,7 +69,7 @@ pub(super) struct Trail {
     open: Mutex<Option<OpenTrail>>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct OpenTrail {
     stores: Stores,
     is_rerun: bool,
@@ -77,15 +81,17 @@ struct OpenTrail {
     /// The folders that it has listed, each with false if it has removed that, and so made it anew.
     listed: BTreeMap<String, bool>,
     names: Names,
+    /// The files that it has read as it started.
+    read: BTreeSet<String>,
+    /// Whether the last of those has only been named by a library, which may yet make it anew.
+    is_only_opened: bool,
     /// What the rerun does that it may not.
     conflict: Option<String>,
 }
 
 impl Trail {
     pub fn open(&self, stores: Stores, is_rerun: bool) {
-        let (asked, misled, changed, listed, names, conflict) = Default::default();
-        *self.open.lock() =
-            Some(OpenTrail { stores, is_rerun, asked, misled, changed, listed, names, conflict });
+        *self.open.lock() = Some(OpenTrail { stores, is_rerun, ..OpenTrail::default() });
     }
 
     pub fn close(&self) {
@@ -128,7 +134,8 @@ impl Trail {
 
     pub fn before_use(&self, path: &str, how: TrailUse, found: Found) {
         self.with_open(|open, now| {
-            let conflict = open.before_use(path, how, found.len.is_some(), now);
+            let conflict = open.follow_restart_file(path, how, now);
+            let conflict = open.before_use(path, how, found.len.is_some(), now).or(conflict);
             open.conflict = open.conflict.take().or(conflict);
         });
     }
@@ -168,6 +175,40 @@ impl Trail {
 }
 
 impl OpenTrail {
+    /// Keeps a rerun or a resume from starting with a file that its job has saved over since.
+    fn follow_restart_file(&mut self, path: &str, how: TrailUse, now: u64) -> Option<String> {
+        // The note outlasts the job, since that job's exports do.
+        let note = || Some(Note::new(&self.stores.of_user(path)?, "replaced", path.as_ref()));
+        let version = || {
+            let version = unobserved(|| Versions::default().of(path.as_ref(), Access::Read));
+            xxh3_64(format!("{version:?}").as_bytes())
+        };
+        let is_read = matches!(how, TrailUse::Of(FileAccess::Read) | TrailUse::Opening);
+        self.is_only_opened &= !is_read;
+        if how == TrailUse::Creation && self.is_only_opened && self.read.remove(path) {
+            self.conflict.take_if(|it| it.starts_with(&format!("reads `{path}`")));
+        } else if how == TrailUse::Of(FileAccess::Replace) && self.read.remove(path) {
+            _ = note()?.save(&[self.stores.job, version()]);
+        } else if is_read
+            && now >> OP_BITS == 0
+            && !self.changed.contains(path)
+            && Path::new(path).is_file()
+            && self.read.len() < PATHS_MAX
+            && self.read.insert(path.into())
+        {
+            self.is_only_opened = how == TrailUse::Opening;
+            let [job, first] = note()?.get()?;
+            let is_repeated = job == self.stores.job || Some(job) == self.stores.exported;
+            return (is_repeated && first != version()).then(|| {
+                format!(
+                    "reads `{path}`, which its earlier run has replaced since. Put the earlier \
+                     version back; or to begin a new job from this one, use `stencil cancel`"
+                )
+            });
+        }
+        None
+    }
+
     fn before_use(
         &mut self,
         path: &str,
@@ -182,7 +223,7 @@ impl OpenTrail {
             TrailUse::Move | TrailUse::Listing => return None,
         };
         // As it starts, a script may well list its inputs in a folder that has its results.
-        if how == TrailUse::Of(FileAccess::Look) && now > 0 && std::path::Path::new(path).is_dir() {
+        if how == TrailUse::Of(FileAccess::Look) && now > 0 && Path::new(path).is_dir() {
             let is_first = !self.listed.contains_key(path) && self.is_rerun;
             self.listed.entry(path.into()).or_insert(true);
             let last = self.stores.get("listed", &format!("{path}/")).filter(|_| is_first);
