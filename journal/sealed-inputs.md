@@ -76,11 +76,40 @@ Other tenants held up its CPUs for 101, 31 and 10 s in the three turns, so only 
 | 1/4° | | 213, 215, 173 | | 199, 195, 141 | 186, 170, 108 |
 
 `stages` made about 1,000 calls a step and gained nothing by them, so we doubled the price.
-In profiles, hashing still took 11% of all cores' time at 1/4°, and 30% in `land`.
+In profiles, hashing by XXH3 still took 11% of all cores' time at 1/4°, and 30% in `land`.
+
+### The finished design
+
+These are three turns of commit 8d42116e on another such host, held up for 2, 23 and 18 s. The ocean's MPI is the tuned driver, and every run gave MPI's digest.
+That commit also has a quicker schedule of short tasks and a better pool of halo buffers, so only the last column shows one change by itself.
+
+| Case | MPI | 82057b98 | **This design** | The same with XXH3 |
+|---|---|---|---|---|
+| `0.1ms` | 0.141, 0.136, 0.159 | 0.429, 0.403, 0.513 | 0.222, 0.216, 0.253 | 0.300, 0.261, 0.293 |
+| `7ms` | 9.47, 7.95, 9.04 | 18.2, 15.7, 23.5 | 12.3, 11.4, 13.3 |  |
+| `land` | 6.76, 6.79, 8.08 | 9.55, 8.89, 12 | 7, 8.33, 9.26 | 8.0, 8.45, 10.2 |
+| `solver` | 0.162, 0.164, 0.163 | 0.472, 0.468, 0.459 | 0.331, 0.276, 0.296 | 0.315, 0.398, 0.382 |
+| `stages` | 90.6, 86.9, 99.7 | 120, 121, 138 | 97.3, 94.3, 111 |  |
+| Ocean, 1° | 5.96, 6.69, 7.73 | 18.3, 19.7, 22.9 | 10.3, 16.6, 14.3 |  |
+| Ocean, 1/2° | 21.4, 25.9, 24.7 | 56.6, 60.4, 65.2 | 38, 50.4, 45.4 |  |
+| Ocean, 1/4° | 86.2, 92, 103 | 167, 187, 207 | 123, 140, 155 |  |
+
+By itself, the AES hash gives these ratios of medians: 0.76 on `0.1ms`, 0.77 on `solver` and 0.99 on `land`, whose tiles come from memory.
+**Every target is missed.** 9819ecfa, which had no check, was not timed again. By [its earlier ratios to MPI](unhashed-inputs.md#results), we have won its time back on `0.1ms` and `stages`, about matched it at 1°, and take 1.1 to 1.3 times as long on the rest.
+
+This is where all cores' time went, in percent, in one profile each. The limit is the kernels' own share.
+
+| Case | Kernels | Hashes | Linux, mostly for seals | Halos and land | Engine and calls | Waiting |
+|---|---|---|---|---|---|---|
+| `7ms` | 56 | 0 | 19 | 2 | 1 | 21 |
+| `land` | 51 | 24 | 1 | 16 | 4 | 4 |
+| Ocean, 1/4° | 50 | 8 | 1 | 22 | 10 | 9 |
 
 ## What stands in the way
 
 Tiles that change in every step, and are too small to pay for the interrupts, are still read three times. Only a change of rights that stays on its own core would end that: protection keys, or a process for each core.
+Larger tiles pay in the queue instead: the eight tasks of `7ms` make 64 calls at the start of each step, and half of Linux's share is spinning for the lock.
+If a tile's fields lay side by side, one call could serve several, and `7ms` would need a quarter of them. We did not build that.
 
 ## What is still missed
 
