@@ -17,8 +17,9 @@ use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use crossbeam_utils::CachePadded;
 use stencil_model::{Buffer, Channel, KernelError, Task};
 use thread_local::ThreadLocal;
+use twox_hash::XxHash3_64;
 
-use super::{fingerprint, stops};
+use super::stops;
 use crate::arena::{self, Arena, Seal};
 
 /// A smaller halo is hashed, which costs less than moving it to the arena might.
@@ -119,7 +120,7 @@ impl Input {
     fn hash(&self) -> u64 {
         let Range { start, end } = self.addresses;
         // SAFETY: an input is listed only while its task borrows it.
-        fingerprint::of(unsafe { std::slice::from_raw_parts(start as *const u8, end - start) })
+        XxHash3_64::oneshot(unsafe { std::slice::from_raw_parts(start as *const u8, end - start) })
     }
 
     fn note_hash(&mut self) {

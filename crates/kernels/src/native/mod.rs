@@ -11,7 +11,6 @@ mod canaries;
 mod clashes;
 mod context;
 pub(crate) mod elf;
-mod fingerprint;
 mod first_reads;
 mod generators;
 mod guard;
