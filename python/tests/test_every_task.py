@@ -180,15 +180,22 @@ def test_a_write_through_a_kept_pointer_to_an_input(
             job.launch(kernels.step, u if reads_it else v)
 
 
-def test_an_installed_library_s_read_into_an_input(one_core: Path, tmp_path: Path) -> None:
-    load = """#include <fcntl.h>
+@pytest.mark.parametrize("step", [0, LATE])
+@pytest.mark.parametrize("call", ["read(fileno(file), u, 8)", "fread(u, 8, 2048, file)"])
+def test_an_installed_library_s_read_into_an_input(
+    one_core: Path, tmp_path: Path, call: str, step: int
+) -> None:
+    load = f"""#include <stdio.h>
 #include <unistd.h>
-void load(void *u) { int file = open("/dev/zero", 0); read(file, u, 8); close(file), close(-1); }"""
+void load(void *u) {{ FILE *file = fopen("/dev/zero", "r"); {call}; fclose(file), close(-1); }}"""
     (tmp_path / "blas.c").write_text(load)
     subprocess.run(["cc", "-shared", "-fPIC", "blas.c", "-olibzblas.so"], cwd=tmp_path, check=True)
-    source = INPUTS.replace(f"!= {LATE}", "!= 0").replace("BREACH", "void load(void *); load(u)")
+    source = INPUTS.replace(f"!= {LATE}", f"!= {step}")
+    source = source.replace("BREACH", "void load(void *); load(u)")
     (tmp_path / "k.c").write_text(source)
     flags = f"-L{tmp_path}", f"-Wl,-rpath,{tmp_path}", "-lzblas"
     look = stencil.build(tmp_path / "k.c", flags=flags).look
     with pytest.raises(stencil.JobFailed, match="read-only"), stencil.Job(cluster=one_core) as job:
-        job.launch(look, job.grid((2048,), tiles=(1,)).field("u", 1.0))
+        u = job.grid((2048,), tiles=(1,)).field("u", 1.0)
+        for _ in job.steps(LATE + 3):
+            job.launch(look, u)

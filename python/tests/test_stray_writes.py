@@ -47,9 +47,10 @@ int look(stencil_task *task) {{
 """
 KEPT = "static pointer kept, first;"
 KEEP = "kept = u; if (task->partition == 0) first = u"
-# A library that calls `close` has no twin, which would also notice its state.
-NO_TWIN = "void untwin(void) { close(-1); }"
+# A library of over 16 MiB has no twin, which would also notice its state.
+NO_TWIN = "char ballast[17 << 20];"
 POKE = "static void *poke(void *at) { *(pointer)at += 1000; return 0; }"
+LOAD = 'static void *load(void *at) { return (void *)read(open("/dev/zero", 0), at, 8); }'
 # It leaves a pointer in some memory. Given none, it writes through whichever it finds there.
 ON_THE_STACK = """
 NOINLINE static void use(pointer given, int depth) {
@@ -132,8 +133,10 @@ def test_a_library_that_manages_pages(worker: Worker, breach: str) -> None:
         ('read(open("/dev/zero", O_RDONLY), kept, 8)', "", 0),
         ("pthread_t it; pthread_create(&it, 0, poke, kept); pthread_join(it, 0)", POKE, 0),
         ("*kept += 1000", "", 30),
+        ("pthread_t it; pthread_create(&it, 0, load, kept); pthread_join(it, 0)", LOAD, 0),
+        ('getcwd((char *)kept, 4096); open("/none", 0)', "", 0),
     ],
-    ids=["given", "kept", "memset", "read", "thread", "many fields"],
+    ids=["given", "kept", "memset", "read", "thread", "many fields", "thread reads", "getcwd"],
 )
 def test_a_library_with_state(worker: Worker, breach: str, more: str, between: int) -> None:
     with pytest.raises(stencil.JobFailed, match=REFUSAL):
@@ -211,10 +214,9 @@ def test_a_pointer_that_was_left_in_a_field(worker: Worker) -> None:
 
 
 CONSTANT = """
-#include <unistd.h>
 #include "stencil.h"
 static volatile double *kept[2];
-void untwin(void) { close(-1); }
+char ballast[17 << 20];
 int fill(stencil_task *task) {
   kept[task->partition] = stencil_write(task, 0, STENCIL_F64, 1).data;
   *kept[task->partition] = stencil_real(task, 1);

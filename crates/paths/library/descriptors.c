@@ -183,9 +183,28 @@ static bool may_resize(int file) {
     return !it || it->state == WRITTEN || note_update(file, it, UPDATE);
 }
 
+// Whether this thread has read into memory that is not writable, such as a native kernel's input.
+static __thread bool was_refused;
+
+static ssize_t noted(ssize_t result) { return was_refused |= result < 0 && errno == EFAULT, result; }
+
+EXPORT bool stencil_paths_take_refusal(void) {
+    bool result = was_refused;
+    was_refused = false;
+    return result;
+}
+
+// The C library reads a large request straight into the caller's memory.
+REPLACE(size_t, fread, void *data, size_t size, size_t count, FILE *stream) {
+    size_t result = ORIGINAL(fread)(data, size, count, stream);
+    if (result < count) noted(-1);
+    return result;
+}
+
 #define CHECKED(type, name, check, arguments, ...) \
     REPLACE(type, name, __VA_ARGS__) { return check ? ORIGINAL(name) arguments : -1; }
-#define READER(name, ...) CHECKED(ssize_t, name, may_read(file), __VA_ARGS__)
+#define READER(name, arguments, ...) \
+    REPLACE(ssize_t, name, __VA_ARGS__) { return may_read(file) ? noted(ORIGINAL(name) arguments) : -1; }
 #define WRITER(name, ...) CHECKED(ssize_t, name, may_add(file), __VA_ARGS__)
 #define COPIER(name, ...) CHECKED(ssize_t, name, may_read(from) && may_add(file), __VA_ARGS__)
 

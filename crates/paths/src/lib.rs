@@ -28,7 +28,7 @@ pub use exemptions::{is_exempt, resolve};
 pub use gate::Gate;
 pub use library::{
     attach, newest_log, preload, report_open_files, report_to, send, set_paused, stop_reporting,
-    unobserved,
+    take_refusal, unobserved,
 };
 pub use observer::{Handler, Observer};
 pub use reading::Reading;

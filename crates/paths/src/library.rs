@@ -25,6 +25,7 @@ pub(crate) struct Functions {
     set_paused: extern "C" fn(bool) -> bool,
     report_open_files: extern "C" fn() -> u64,
     newest_log: extern "C" fn() -> u64,
+    take_refusal: extern "C" fn() -> bool,
     attach: extern "C" fn(),
 }
 
@@ -44,6 +45,7 @@ impl Functions {
                 send: *library.get("stencil_paths_send")?,
                 set_paused: *library.get("stencil_paths_set_paused")?,
                 report_open_files: *library.get("stencil_paths_report_open_files")?,
+                take_refusal: *library.get("stencil_paths_take_refusal")?,
                 newest_log: *library.get("stencil_paths_newest_log")?,
                 attach: *library.get("stencil_paths_attach")?,
                 _library: library,
@@ -168,6 +170,11 @@ pub fn send(message: &[u8]) -> bool {
 /// Returns the [number](newest_log) of the newest log among them.
 pub fn report_open_files() -> u64 {
     Functions::loaded().map_or(0, |it| (it.report_open_files)())
+}
+
+/// Whether Linux has refused to read into this thread's memory since it last asked.
+pub fn take_refusal() -> bool {
+    Functions::loaded().is_some_and(|it| (it.take_refusal)())
 }
 
 /// A number that is greater for each log that the process opens, or 0 if it has none open.

@@ -107,8 +107,6 @@ struct Input {
     /// Its place among the task's reads, and then its channels.
     number: usize,
     addresses: Range<usize>,
-    /// The address of its block's seal, if it is sealed.
-    seal: Option<usize>,
     /// The hash of what it held when the task began, once it can be written.
     before: Option<u64>,
     faults: u32,
@@ -132,17 +130,21 @@ impl Input {
 pub struct Guard {
     /// The inputs that are not lent through the view, as in a [`Loan`].
     writable: AtomicU64,
+    /// Whether its library calls only functions that cannot undo a seal, or hide that one has refused a
+    /// store. Any other's inputs are opened and hashed.
+    may_seal: bool,
     /// How many tasks each thread has begun.
     tasks: ThreadLocal<CachePadded<Cell<u64>>>,
 }
 
 impl Guard {
-    pub fn new(wants_view: bool) -> Self {
+    pub fn new(wants_view: bool, may_seal: bool) -> Self {
         let has_view = wants_view && arena::own().is_ok();
         if has_view {
             EARLIER.get_or_init(|| replace_handler(Some(on_fault)));
         }
-        Self { writable: if has_view { 0 } else { u64::MAX }.into(), tasks: ThreadLocal::new() }
+        let writable = if has_view { 0 } else { u64::MAX }.into();
+        Self { writable, may_seal, tasks: ThreadLocal::new() }
     }
 
     pub fn run(
@@ -181,14 +183,14 @@ impl Guard {
         }
         let mut inputs = lock(list);
         let mut add = |number, buffer: &Buffer, window: Range<usize>| {
-            let closes = |it: &&Seal| it.try_close(window.len(), || RUNNING.iter().count());
-            let seal = arena::seal_of(buffer).filter(|_| loan.0 & bit(number) != 0).filter(closes);
-            let seal = seal.map(|it| std::ptr::from_ref(it).expose_provenance());
+            let seal = arena::seal_of(buffer);
+            let closes = |it: &Seal| it.try_close(window.len(), || RUNNING.iter().count());
+            let is_sealed = self.may_seal && loan.0 & bit(number) != 0 && seal.is_some_and(closes);
+            seal.filter(|_| !self.may_seal).into_iter().for_each(Seal::open);
             let addresses = addresses(&buffer[window]);
-            let mut input =
-                Input { number, addresses, seal, before: None, faults: 0, is_struck: false };
+            let mut input = Input { number, addresses, before: None, faults: 0, is_struck: false };
             // Whoever opens the view from now on finds this input, and hashes it.
-            if seal.is_none() || IS_OPEN.load(Relaxed) {
+            if !is_sealed || IS_OPEN.load(Relaxed) {
                 input.note_hash();
             }
             inputs.push(input);
@@ -273,9 +275,10 @@ fn replace_handler(new: Option<Handler>) -> libc::sigaction {
 extern "C" fn on_fault(signal: c_int, info: &libc::siginfo_t, context: &libc::ucontext_t) {
     // SAFETY: a positive code means a real fault, which has an address.
     let address = (info.si_code > 0).then(|| unsafe { info.si_addr() }.addr());
-    if address.is_some_and(|it| allow_store(it) || refuse_store(it, context)) {
+    if address.is_some_and(allow_store) {
         return;
     }
+    address.inspect(|&it| refuse_store(it, context));
     // SAFETY: this is a crash, so it goes to whoever had the signal before, as Linux would call it.
     unsafe {
         match EARLIER.get().map_or(libc::SIG_DFL, |earlier| earlier.sa_sigaction) {
@@ -288,29 +291,20 @@ extern "C" fn on_fault(signal: c_int, info: &libc::siginfo_t, context: &libc::uc
     }
 }
 
-/// If `address` is in a sealed block, fails this thread's task before the store lands. A thread that a
-/// kernel has started cannot be stopped, so its store fails the task whose input it meets, and proceeds.
-fn refuse_store(address: usize, context: &libc::ucontext_t) -> bool {
-    if !arena::existing().is_some_and(|it| it.has_address(address)) {
-        return false;
+/// If `address` is in a sealed block, fails this thread's task before the store lands. It returns in any
+/// other thread, whose store is then a crash.
+fn refuse_store(address: usize, context: &libc::ucontext_t) {
+    if arena::existing().is_some_and(|it| it.has_address(address)) {
+        stops::fail_task(|| {
+            for input in lock(RUNNING.get_or_default()).iter_mut() {
+                input.is_struck |= input.addresses.contains(&address);
+            }
+            let mask = &context.uc_sigmask;
+            // SAFETY: it is a valid mask. A jump out of the handler would leave the signal blocked.
+            unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, mask, std::ptr::null_mut()) };
+            STRAY_STORE.to_owned()
+        });
     }
-    let strike = |list: &CachePadded<Mutex<Vec<Input>>>| {
-        let mut inputs = lock(list);
-        let input = inputs.iter_mut().find(|it| it.addresses.contains(&address))?;
-        (input.is_struck, input.faults) = (true, input.faults + 1);
-        // SAFETY: an input is listed only while its task borrows it.
-        input.seal.inspect(|&seal| unsafe { &*(seal as *const Seal) }.open());
-        (input.faults <= FAULTS_MAX).then_some(())
-    };
-    stops::fail_task(|| {
-        RUNNING.get().and_then(strike);
-        // SAFETY: it is a valid mask. A jump out of the handler would leave the signal blocked.
-        unsafe {
-            libc::pthread_sigmask(libc::SIG_SETMASK, &context.uc_sigmask, std::ptr::null_mut())
-        };
-        STRAY_STORE.to_owned()
-    });
-    RUNNING.iter().find_map(strike).is_some()
 }
 
 /// If `address` is in the view of a running task's input, prepares for a store there. Any thread may

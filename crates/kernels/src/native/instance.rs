@@ -116,11 +116,6 @@ impl Image {
         !self.compared.is_empty()
     }
 
-    /// Whether it could change read-only memory, by having Linux open or discard its pages.
-    pub fn manages_pages(&self) -> bool {
-        self.user_imports().any(|name| name.ends_with("mprotect") || name.ends_with("madvise"))
-    }
-
     /// Whether its own files may open others.
     pub fn opens_files(&self) -> bool {
         self.imports.iter().any(|name| bundle::is_about_files(name))

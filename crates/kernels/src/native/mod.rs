@@ -124,7 +124,7 @@ impl Libraries {
         loaded.insert(hash, library.clone());
         let callable = library.find(&spec.name, config, environment)?;
         let name = spec.name.clone();
-        let guard = Guard::new(role == Role::Worker && !library.image.manages_pages());
+        let guard = Guard::new(role == Role::Worker, library.image.can_be_restored());
         Ok(NativeKernel { name, library, callable, guard, role })
     }
 }

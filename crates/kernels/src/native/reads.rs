@@ -2,6 +2,7 @@
 //!
 //! Linux does not signal such a store to the read-only view. It returns `EFAULT`, which a kernel may
 //! ignore, and a later call may overwrite. So the functions that read data into memory note it.
+//! Those that installed libraries call are replaced by `stencil_paths`.
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
@@ -15,8 +16,9 @@ pub fn watching<T>(action: impl FnOnce() -> T) -> (T, bool) {
     // SAFETY: it is this thread's own variable.
     unsafe { *libc::__errno_location() = 0 };
     WAS_REFUSED.set(false);
+    stencil_paths::take_refusal();
     let result = noted(action());
-    (result, WAS_REFUSED.get())
+    (result, WAS_REFUSED.get() | stencil_paths::take_refusal())
 }
 
 fn noted<T>(result: T) -> T {
