@@ -39,16 +39,16 @@ One rule holds: **whenever any address of an input is writable, its task has a h
 
 - A block of eight pages or more has its pages to itself. *Sealing* makes them read-only in the worker's writable mapping, as they already are in [the view](input-guard.md) (`kernels/src/arena/seal.rs`).
 - A mutable borrow of the block opens it. So no part of the worker needs to know of seals, and one that wrote in another way would crash rather than weaken the check.
-- A store to a sealed block fails its task before it lands. A library with state, threads or installed libraries gains as much as any other.
+- A store to a sealed block fails its task before it lands. A library with state gains as much as any other.
 - A block is sealed when the bytes hashed since its last change reach a price. That is 64 KiB for each core and one more, times the cores that would queue. No clock is read.
   A block that is read a second time unchanged is taken for a constant, and pays for no queue. Each opening doubles its price, up to the full one.
-- A library that calls `mprotect` or `madvise` could undo a seal, so its inputs are always hashed.
+- Seals serve only a library that calls nothing but [the functions that a twin may](checking-every-task.md#what-has-no-twin). Any other's inputs are opened and hashed, as in 82057b98.
 - At most 8,192 blocks are sealed, since Linux limits a process's mappings. The rest are hashed.
 
 The regions of the first design stay. They keep constants off the huge pages of changing fields, and a wild index out of other fields.
 Own pages waste 2 KiB a block on average, and at most an eighth of it.
 
-## A quicker hash for the rest
+## A quicker hash, which we withdrew
 
 [We had inferred](unhashed-inputs.md#results) that inputs are hashed as fast as they arrive. That holds only outside the caches. These are GB a second on one core, each the best of ten.
 
@@ -59,8 +59,9 @@ Own pages waste 2 KiB a block on average, and at most an eighth of it.
 | 2 MiB | 41 | 50 | 89 | 88 | 91 |
 | 200 MiB | 25 | 20 | 24 | 26 | 25 |
 
-After one round, a change of one byte can be cancelled by a change of four in the next block. So we use two (`kernels/src/native/fingerprint.rs`), and XXH3 on processors with no VAES instructions.
-It reads backwards, so that the kernel and the second hash each begin with what is still in the cache. We did not time that by itself.
+After one round, a change of one byte can be cancelled by a change of four in the next block. So commit e8ffda5f used two, with a key of zeros.
+**An independent tester (a model) broke it in ten minutes.** A state whose 16 bytes are equal stays so, and each lane then holds one byte. So one `memset` in 256 of a uniform input passed with no error.
+Our own tests of single bits, swaps and signs had passed. Another key would mend that case, but a home-made hash is a weaker promise, so XXH3 is back. [The gain that we gave up](#the-finished-design) is a quarter of the time of short tasks.
 
 ## Results
 
@@ -81,9 +82,9 @@ In profiles, hashing by XXH3 still took 11% of all cores' time at 1/4°, and 30%
 ### The finished design
 
 These are three turns of commit 8d42116e on another such host, held up for 2, 23 and 18 s. The ocean's MPI is the tuned driver, and every run gave MPI's digest.
-That commit also has a quicker schedule of short tasks and a better pool of halo buffers, so only the last column shows one change by itself.
+That commit also has a quicker schedule of short tasks and a better pool of halo buffers, so only the last two columns show one change by itself. There was no time to run the other rows again with XXH3.
 
-| Case | MPI | 82057b98 | **This design** | The same with XXH3 |
+| Case | MPI | 82057b98 | Seals, and the withdrawn hash | **Seals and XXH3** |
 |---|---|---|---|---|
 | `0.1ms` | 0.141, 0.136, 0.159 | 0.429, 0.403, 0.513 | 0.222, 0.216, 0.253 | 0.300, 0.261, 0.293 |
 | `7ms` | 9.47, 7.95, 9.04 | 18.2, 15.7, 23.5 | 12.3, 11.4, 13.3 |  |
@@ -95,9 +96,9 @@ That commit also has a quicker schedule of short tasks and a better pool of halo
 | Ocean, 1/4° | 86.2, 92, 103 | 167, 187, 207 | 123, 140, 155 |  |
 
 By itself, the AES hash gives these ratios of medians: 0.76 on `0.1ms`, 0.77 on `solver` and 0.99 on `land`, whose tiles come from memory.
-**Every target is missed.** 9819ecfa, which had no check, was not timed again. By [its earlier ratios to MPI](unhashed-inputs.md#results), we have won its time back on `0.1ms` and `stages`, about matched it at 1°, and take 1.1 to 1.3 times as long on the rest.
+**Every target is missed.** 9819ecfa, which had no check, was not timed again. By [its earlier ratios to MPI](unhashed-inputs.md#results), we have won its time back on `0.1ms`, about matched it on `stages` and at 1°, and take 1.2 to 1.5 times as long on the rest.
 
-This is where all cores' time went, in percent, in one profile each. The limit is the kernels' own share.
+This is where all cores' time went, in percent, in one profile each, with the withdrawn hash. The limit is the kernels' own share.
 
 | Case | Kernels | Hashes | Linux, mostly for seals | Halos and land | Engine and calls | Waiting |
 |---|---|---|---|---|---|---|
@@ -119,6 +120,7 @@ A seal does not stop what bypasses this process's page tables, where a hash migh
 
 ## Wrong guesses
 
+- We first gave seals to every library but those that call `mprotect` or `madvise`. The tester showed that Linux refuses a system call on a sealed tile with no signal, so `read` in a thread, `aio_read` and `getcwd` passed where a hash had failed them. A list of harmless functions replaced the list of harmful ones.
 - We expected two cheap calls on whole huge pages, and that opening would interrupt nobody.
 - Canaries were planted through a shared borrow, so the first build crashed on any output that had been sealed.
 - Hiding land borrowed a field mutably even to find that it was zero, which would have opened a seal for every band.
