@@ -282,7 +282,7 @@ def test_waiting_for_a_message_that_nobody_sends_is_a_deadlock(model, where, tmp
     ("line", "code", "words"),
     [
         ("-n 2 ./absent", 2, "there is no program"),
-        ("-n 0 true", 2, "1..=1024"),
+        ("-n 0 true", 2, "1..=16384"),
         ("-n 2 -x NOT_SET ./model", 2, "NOT_SET=VALUE"),
         ("-n 2 --resume-from . ./model", 2, "needs --cluster and --name"),
         ("-n 2 ./model : -n 2 ./model", 2, "all ranks of a job run one program"),

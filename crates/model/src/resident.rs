@@ -26,8 +26,9 @@ pub type Computing = Box<dyn Fn() -> Vec<PartitionId> + Send>;
 
 /// The other workers of a job's attempt, as a task sees them. They are named by their ranks' numbers.
 pub trait Peers {
-    /// The worker that holds a neighbour of the task's partition, or `None` if this one does.
-    fn worker_of(&self, neighbour: PartitionId) -> Option<u32>;
+    /// The worker that holds a partition, or `None` if this one does. Partition 0 must be the neighbour of
+    /// all others, and an earlier task of the iteration must have run there.
+    fn worker_of(&self, partition: PartitionId) -> Option<u32>;
 
     /// Sends a frame. Those for one worker arrive in order, unless the attempt ends.
     fn send(&mut self, worker: u32, frame: &[u8]);

@@ -35,7 +35,7 @@ use stencil_mpi_files as files;
 pub use stencil_mpi_files::ON_OWN_KILL;
 
 /// Addresses that belong to the process and not to the rank. They are never saved or replaced.
-pub const RESERVED: Range<usize> = 0x2000_0000_0000..0x2100_0000_0000;
+pub const RESERVED: Range<usize> = 0x2000_0000_0000..0x2900_0000_0000;
 /// The same for descriptors. The standard streams are also the process's, until the rank redirects them.
 pub const RESERVED_FDS: Range<RawFd> = 900..902;
 

@@ -115,9 +115,9 @@ fn encode(value: impl serde::Serialize) -> Vec<u8> {
 fn declare_ranks(job: &mut Job, ranks: u32) -> Result<()> {
     // Placement keeps ranks with neighbouring numbers together.
     job.grid(Grid::new(&[ranks]))?;
-    // Placement ignores this graph. It only tells each worker where every rank is.
+    // Placement ignores this graph. It only tells the worker of rank 0 where every rank is.
     let topology = job.topology(Topology::Gather)?.id();
-    let edge = |a, b| Edge { topology, from: PartitionId(a), to: PartitionId(b) };
-    let add_edges = (0..ranks).flat_map(|a| (0..a).map(move |b| edge(a, b))).collect();
+    let edge = |rank| Edge { topology, from: PartitionId(rank), to: PartitionId(0) };
+    let add_edges = (1..ranks).map(edge).collect();
     job.edit(Edit { add_edges, ..Edit::default() })
 }

@@ -31,8 +31,8 @@ pub use self::failure::exit_code;
 pub use self::kernel::register;
 pub use self::reference::run_reference;
 
-/// The controllers keep a route between every two ranks, which sets this limit.
-pub const RANKS_MAX: u32 = 1024;
+/// A rank maps a ring for every two ranks, and those must fit among its reserved addresses.
+pub const RANKS_MAX: u32 = 16_384;
 
 /// What to run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

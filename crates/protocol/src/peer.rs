@@ -50,6 +50,17 @@ pub enum Content {
     /// A child and everything below it have finished the grant that ends here. These are the reports
     /// of those that have not told the leader directly.
     Reports(RankId, Position, Vec<Report>),
+    /// For the job's resident kernel, once in each epoch, from the worker of partition 0.
+    Directory(Box<Directory>),
+}
+
+/// Where all of a job's partitions are.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Directory {
+    /// By partition, its worker.
+    pub owners: Vec<RankId>,
+    /// The addresses of those workers, but perhaps not the sender's, which every receiver has.
+    pub addresses: BTreeMap<RankId, std::net::SocketAddr>,
 }
 
 /// A moving partition travels as one stream of bytes, at the pace that its receiver sets.

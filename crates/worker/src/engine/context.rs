@@ -11,8 +11,8 @@ use stencil_model::{
     Buffer, CodeHash, Declaration, Iteration, Kernel, KernelError, KernelId, KernelLoader,
     KernelSource, PartitionId, Place, Schema, Serial,
 };
-use stencil_protocol::peer::{Content, Header};
-use stencil_protocol::{Assignment, Incarnation, Position, RankId};
+use stencil_protocol::peer::{Content, Directory, Header};
+use stencil_protocol::{Assignment, Epoch, Incarnation, Position, RankId};
 
 use super::spares::Spares;
 use super::tape::Stamp;
@@ -23,6 +23,8 @@ type Loaded = OnceLock<Result<Arc<dyn Kernel>, KernelError>>;
 #[derive(Default)]
 pub struct KernelFrames {
     pub frames: Mutex<Vec<Buffer>>,
+    /// The latest that this worker has heard of, and its epoch.
+    pub directory: Mutex<(Option<Epoch>, Directory)>,
     /// Whether the run is over, so that no more will come.
     pub is_closed: AtomicBool,
     pub computing: Mutex<Option<stencil_model::resident::Computing>>,

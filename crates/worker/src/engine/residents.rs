@@ -3,10 +3,11 @@
 
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use stencil_model::resident::{Computing, Peers};
 use stencil_model::{Buffer, KernelError, PartitionId, Place, ResidentKernel, Task};
-use stencil_protocol::peer::Content;
+use stencil_protocol::peer::{Content, Directory};
 use stencil_protocol::worker::WorkerFault;
 use stencil_protocol::{Assignment, RankId};
 
@@ -14,6 +15,9 @@ use super::context::Context;
 use super::frame;
 use super::partition::{Partition, Residence};
 use super::tape::Stamp;
+
+/// How often a task looks whether the directory has come.
+const DIRECTORY_POLL: Duration = Duration::from_micros(100);
 
 /// The mesh, for a task that sends and receives while it runs.
 pub trait Network: Send + Sync {
@@ -51,23 +55,54 @@ impl TaskPeers<'_> {
         place: Place,
         residence: &mut Option<Box<Residence>>,
     ) -> Result<(), KernelError> {
+        if self.partition.id == PartitionId(0) && !self.has_directory() {
+            self.send_directory();
+        }
         let mut resident = residence.take().map(|residence| residence.resident);
         task.run_with(|task| kernel.run(task, &mut resident, &mut self))?;
         *residence = resident.map(|resident| Residence { resident, unsaved: Some(place) }.into());
         Ok(())
     }
+
+    fn has_directory(&self) -> bool {
+        self.context.kernel_frames.directory.lock().0 == Some(self.stamp.epoch)
+    }
+
+    /// Partition 0 has a route to every other, so its worker can tell the rest (`journal/mpi-scale.md`).
+    fn send_directory(&self) {
+        let (context, here) = (self.context, self.context.assignment.rank);
+        let others = (1..).map_while(|id| self.partition.owner_of(PartitionId(id)));
+        let owners = Vec::from_iter([here].into_iter().chain(others));
+        let addresses = owners.iter().filter_map(|it| Some((*it, *context.addresses.get(it)?)));
+        let directory = Directory { addresses: addresses.collect(), owners };
+        for (&to, &address) in directory.addresses.iter().filter(|it| *it.0 != here) {
+            self.post((to, address), Content::Directory(directory.clone().into()), &[]);
+        }
+        *context.kernel_frames.directory.lock() = (Some(self.stamp.epoch), directory);
+    }
+
+    fn post(&self, (to, address): (RankId, SocketAddr), content: Content, bytes: &[u8]) {
+        let header = frame::join(&self.context.header(to, self.stamp, content), &[]);
+        self.network.send(self.context.assignment, address, &[&header, bytes]);
+    }
 }
 
 impl Peers for TaskPeers<'_> {
-    fn worker_of(&self, neighbour: PartitionId) -> Option<u32> {
-        let owner = self.partition.owner_of(neighbour).expect("only a neighbour has a route");
+    fn worker_of(&self, partition: PartitionId) -> Option<u32> {
+        while !self.has_directory() && !self.is_abandoned() {
+            self.network.poll();
+            std::thread::sleep(DIRECTORY_POLL);
+        }
+        let owner = *self.context.kernel_frames.directory.lock().1.owners.get(partition.0 as usize)?;
         (owner != self.context.assignment.rank).then_some(owner.0)
     }
 
     fn send(&mut self, worker: u32, bytes: &[u8]) {
         let (context, to) = (self.context, RankId(worker));
-        let header = frame::join(&context.header(to, self.stamp, Content::ForKernel), &[]);
-        self.network.send(context.assignment, context.addresses[&to], &[&header, bytes]);
+        // The task may have begun before the directory came.
+        let listed = || context.kernel_frames.directory.lock().1.addresses[&to];
+        let address = context.addresses.get(&to).copied().unwrap_or_else(listed);
+        self.post((to, address), Content::ForKernel, bytes);
     }
 
     fn receive(&mut self, frames: &mut Vec<Buffer>) {

@@ -208,7 +208,7 @@ impl Run {
 
     /// Takes a frame that is addressed to this assignment.
     pub fn on_peer(&mut self, Header { to, tick, epoch, content }: Header, payload: Payload) {
-        let is_for_step = !matches!(content, Content::Grant(_) | Content::Reports(..));
+        let is_for_step = !matches!(content, Content::Grant(_) | Content::Reports(..) | Content::Directory(_));
         if self.outbox.is_halted() || is_for_step && tick.position < self.watermark.done() {
             return;
         }
@@ -225,6 +225,10 @@ impl Run {
             Content::ForKernel => {
                 let frame = payload.into_buffer();
                 return self.context.kernel_frames.frames.lock().push(frame);
+            }
+            Content::Directory(directory) => {
+                self.add_addresses(directory.addresses.clone());
+                *self.context.kernel_frames.directory.lock() = (Some(epoch), *directory);
             }
             Content::Partials(child, accumulators) => {
                 // Those for a reduction that is over are repeats.
