@@ -87,6 +87,21 @@ int main(int argc, char **argv) {
         MPI_Wait(r, MPI_STATUS_IGNORE);
         for (int i = 0; i < 60 && rank == 2; i++) printf("%a ", sums[i / 20][i % 20]);
     }
+    CASE("overlapped") {
+        /* Rank 0 waits for its reductions only after the last rank has seen both complete. */
+        double own[20], sums[3][20];
+        for (int i = 0; i < 20; i++) own[i] = sums[1][i] = 1. / (3 + 7 * rank + i);
+        MPI_Iallreduce(own, sums[0], 20, MPI_DOUBLE, MPI_SUM, WORLD, r);
+        MPI_Iallreduce(MPI_IN_PLACE, sums[1], 20, MPI_DOUBLE, MPI_SUM, WORLD, r + 1);
+        if (rank == 0) take(size - 1);
+        while (!flag) MPI_Test(r + 1, &flag, MPI_STATUS_IGNORE);
+        MPI_Wait(r, MPI_STATUS_IGNORE);
+        if (rank == size - 1) give(0, 0);
+        MPI_Allreduce(own, sums[2], 20, MPI_DOUBLE, MPI_SUM, WORLD);
+        *v = !memcmp(sums[0], sums[2], sizeof own) && !memcmp(sums[1], sums[2], sizeof own);
+        MPI_Allreduce(MPI_IN_PLACE, v, 1, MPI_INT, MPI_SUM, WORLD);
+        if (rank == 0) printf("%d", *v);
+    }
     CASE("large") {
         int count = 3 << 20, *out = malloc(4 * count), *in = malloc(4 * count);
         for (int i = 0; i < count; i++) out[i] = i + rank;

@@ -172,6 +172,11 @@ def test_a_bad_call_ends_the_job(rules, case, message):
     assert message in rules(case, code=1)[1]
 
 
+@pytest.mark.parametrize("ranks", [5, 70])
+def test_a_nonblocking_reduction_ends_while_a_rank_waits_elsewhere(rules, ranks):
+    assert rules("overlapped", ranks=ranks)[0] == str(ranks)
+
+
 def test_an_abort_gives_its_code(rules):
     assert "MPI_Abort" in rules("abort", code=7)[1]
 

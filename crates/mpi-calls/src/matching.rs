@@ -18,6 +18,7 @@ use std::rc::Rc;
 use crate::arguments::Status;
 use crate::constants::ANY_TAG;
 use crate::layout::Buffer;
+use crate::trees::RootDuty;
 use crate::{Result, Transport};
 
 /// The context of receipts.
@@ -132,12 +133,14 @@ pub(crate) struct Matcher {
     messages: VecDeque<Message>,
     /// Unmatched receives, in the order of posting.
     receives: VecDeque<Rc<Receive>>,
+    /// Each is tried at every standstill, until it is done.
+    pub duties: Vec<RootDuty>,
 }
 
 impl Matcher {
     pub fn new(transport: Box<dyn Transport>) -> Self {
-        let (messages, receives) = Default::default();
-        Self { transport, lamport_clock: 0, messages, receives }
+        let (messages, receives, duties) = Default::default();
+        Self { transport, lamport_clock: 0, messages, receives, duties }
     }
 
     pub fn send(&mut self, stream: u32, envelope: Envelope, data: &[u8]) {
@@ -230,7 +233,7 @@ impl Matcher {
         while position < self.receives.len() {
             position += usize::from(!self.try_match(position)?);
         }
-        Ok(())
+        std::mem::take(&mut self.duties).into_iter().try_for_each(|it| it.attempt(self))
     }
 
     /// Blocks until more is known. Returns whether a message for the pattern came and is unmatched.

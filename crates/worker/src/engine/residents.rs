@@ -93,7 +93,8 @@ impl Peers for TaskPeers<'_> {
             self.network.poll();
             std::thread::sleep(DIRECTORY_POLL);
         }
-        let owner = *self.context.kernel_frames.directory.lock().1.owners.get(partition.0 as usize)?;
+        let owner =
+            *self.context.kernel_frames.directory.lock().1.owners.get(partition.0 as usize)?;
         (owner != self.context.assignment.rank).then_some(owner.0)
     }
 

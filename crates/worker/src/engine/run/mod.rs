@@ -208,7 +208,8 @@ impl Run {
 
     /// Takes a frame that is addressed to this assignment.
     pub fn on_peer(&mut self, Header { to, tick, epoch, content }: Header, payload: Payload) {
-        let is_for_step = !matches!(content, Content::Grant(_) | Content::Reports(..) | Content::Directory(_));
+        let is_for_step =
+            !matches!(content, Content::Grant(_) | Content::Reports(..) | Content::Directory(_));
         if self.outbox.is_halted() || is_for_step && tick.position < self.watermark.done() {
             return;
         }
