@@ -8,35 +8,16 @@ use stencil_mpi_rank as rank;
 
 use crate::handles::Comm;
 use crate::state::Phase;
-use crate::{Mpi, Result, Transport};
+use crate::{Mpi, Result};
 
 /// The calls that the standard allows before `MPI_Init` and after `MPI_Finalize`, and the clock.
 const ALWAYS_ALLOWED: &str = "MPI_Init MPI_Init_thread MPI_Initialized MPI_Finalized MPI_Abort \
     MPI_Get_version MPI_Get_library_version MPI_Error_string MPI_Wtime MPI_Wtick";
 
-struct Streams;
-
-impl Transport for Streams {
-    fn send(&mut self, to: u32, parts: &[&[u8]]) {
-        rank::send(to, parts);
-    }
-
-    fn receive(&mut self, from: u32, into: &mut [u8]) -> Option<Vec<usize>> {
-        rank::recv(from, into).err()
-    }
-
-    fn settle(&mut self, is_polling: bool) -> Vec<usize> {
-        if is_polling {
-            rank::progress();
-        }
-        rank::settle()
-    }
-}
-
 thread_local! {
     /// A rank has one thread. This is never dropped, since exit handlers may call `MPI_Finalize`.
     static MPI: ManuallyDrop<RefCell<Mpi>> =
-        ManuallyDrop::new(RefCell::new(Mpi::new(rank::rank(), rank::size(), Box::new(Streams))));
+        ManuallyDrop::new(RefCell::new(Mpi::new(rank::rank(), rank::size())));
 }
 
 /// Whether the program is linked to a shared library of OpenMP.

@@ -4,7 +4,7 @@
 //! and generates from them the C and Fortran symbols, `mpi.h`, `mpif.h` and the Fortran modules.
 //!
 //! No result depends on timing. A rank learns of messages only by a blocking read from a named
-//! peer, or at a *standstill*, when every rank is blocked. See [`Transport`].
+//! peer, or at a *standstill*, when every rank is blocked. See [`stencil_mpi_rank`].
 
 /// Returns an error with a formatted message, unless the condition holds.
 macro_rules! ensure {
@@ -41,15 +41,3 @@ pub use state::Mpi;
 
 /// Every error ends the job, as under `MPI_ERRORS_ARE_FATAL`, so it is only a text for the user.
 pub type Result<T = ()> = std::result::Result<T, String>;
-
-/// An ordered stream of bytes from each rank to each rank, itself included.
-pub trait Transport {
-    /// Appends to a stream, without waiting for the reader.
-    fn send(&mut self, to: u32, parts: &[&[u8]]);
-    /// Blocks until `into` is full. If a standstill comes before the first byte, it returns what
-    /// [`Self::settle`] would.
-    fn receive(&mut self, from: u32, into: &mut [u8]) -> Option<Vec<usize>>;
-    /// Blocks until every rank is blocked, and returns the number of unread bytes from each.
-    /// A rank that `is_polling` will carry on even if there are none, so it is not deadlocked.
-    fn settle(&mut self, is_polling: bool) -> Vec<usize>;
-}

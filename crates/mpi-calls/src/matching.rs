@@ -15,11 +15,14 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
+use stencil_mpi_rank as rank;
+
+use crate::Result;
 use crate::arguments::Status;
 use crate::constants::ANY_TAG;
 use crate::layout::Buffer;
+use crate::operator_scope::forbid_messages;
 use crate::trees::RootDuty;
-use crate::{Result, Transport};
 
 /// The context of receipts.
 const RECEIPTS: u64 = u64::MAX;
@@ -126,8 +129,8 @@ impl Receive {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct Matcher {
-    transport: Box<dyn Transport>,
     lamport_clock: u64,
     /// Unmatched messages. Those of one sender are in order, and the settled ones come first.
     messages: VecDeque<Message>,
@@ -138,11 +141,6 @@ pub(crate) struct Matcher {
 }
 
 impl Matcher {
-    pub fn new(transport: Box<dyn Transport>) -> Self {
-        let (messages, receives, duties) = Default::default();
-        Self { transport, lamport_clock: 0, messages, receives, duties }
-    }
-
     pub fn send(&mut self, stream: u32, envelope: Envelope, data: &[u8]) {
         self.write(stream, envelope, data, false);
     }
@@ -168,7 +166,8 @@ impl Matcher {
         self.lamport_clock += 1;
         let (lamport_clock, size) = (self.lamport_clock, data.len());
         let header = Header { stream, envelope, lamport_clock, wants_receipt, size };
-        self.transport.send(stream, &[header.encode().as_flattened(), data]);
+        forbid_messages();
+        rank::send(stream, &[header.encode().as_flattened(), data]);
         header
     }
 
@@ -215,8 +214,8 @@ impl Matcher {
 
     /// Waits for a standstill, and matches all that had been sent by then.
     pub fn settle(&mut self, is_polling: bool) -> Result {
-        let unread = self.transport.settle(is_polling);
-        self.on_standstill(unread)
+        forbid_messages();
+        self.on_standstill(rank::settle(is_polling))
     }
 
     fn on_standstill(&mut self, unread: Vec<usize>) -> Result {
@@ -271,7 +270,8 @@ impl Matcher {
     /// Returns `None` if a standstill came instead.
     fn read(&mut self, stream: u32) -> Result<Option<Header>> {
         let mut bytes = HeaderBytes::default();
-        if let Some(unread) = self.transport.receive(stream, bytes.as_flattened_mut()) {
+        forbid_messages();
+        if let Err(unread) = rank::recv(stream, bytes.as_flattened_mut()) {
             return self.on_standstill(unread).map(|()| None);
         }
         let header = Header::decode(stream, bytes);
@@ -288,8 +288,7 @@ impl Matcher {
             data = vec![0; header.size];
             &mut data
         });
-        let standstill = self.transport.receive(stream, into);
-        assert!(standstill.is_none(), "a message is sent whole");
+        rank::recv(stream, into).expect("a message is sent whole");
         if let Some(receive) = receive {
             self.complete(&receive, &header, data)?;
         } else {

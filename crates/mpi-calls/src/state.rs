@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use crate::Result;
 use crate::arguments::{Choice, ErrorFunction, natural};
 use crate::communicator::{CONTEXTS, Communicator, Members, Topology};
 use crate::elements::{ELEMENTS, OPERATORS};
@@ -12,7 +13,6 @@ use crate::open_file::OpenFile;
 use crate::pending::Operation;
 use crate::reduction::Combiner;
 use crate::trees::Collective;
-use crate::{Result, Transport};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Phase {
@@ -42,7 +42,7 @@ pub struct Mpi {
 
 impl Mpi {
     /// The state of one of `size` ranks before `MPI_Init`.
-    pub fn new(rank: u32, size: u32, transport: Box<dyn Transport>) -> Self {
+    pub fn new(rank: u32, size: u32) -> Self {
         let comms =
             [((0..size).collect(), 0), ([rank].into(), CONTEXTS)].map(|(members, context)| {
                 Communicator::new(members, rank, context, Topology::None)
@@ -54,7 +54,7 @@ impl Mpi {
             times: None,
             thread_level: crate::constants::THREAD_SINGLE,
             next_context: 2 * CONTEXTS,
-            matcher: Matcher::new(transport),
+            matcher: Matcher::default(),
             comms: Table::new(comms),
             groups: Table::new([Members::default()]),
             datatypes: Table::new(ELEMENTS.iter().map(|it| Rc::new(Layout::of_element(it.1)))),
@@ -68,7 +68,7 @@ impl Mpi {
     /// The same objects, for the calls that a program's operator makes in the middle of another.
     pub(crate) fn for_operator(&self) -> Self {
         Self {
-            matcher: Matcher::new(Box::new(NoMessages)),
+            matcher: Matcher::default(),
             comms: self.comms.clone(),
             groups: self.groups.clone(),
             datatypes: self.datatypes.clone(),
@@ -95,22 +95,5 @@ impl Mpi {
 
     pub(crate) fn collective(&mut self, comm: Comm) -> Result<Collective<'_>> {
         Ok(Collective::begin(&mut self.matcher, self.comms.get(comm)?))
-    }
-}
-
-/// The standard lets an operator make any call that does not communicate.
-struct NoMessages;
-
-impl Transport for NoMessages {
-    fn send(&mut self, _: u32, _: &[&[u8]]) {
-        self.settle(false);
-    }
-
-    fn receive(&mut self, _: u32, _: &mut [u8]) -> Option<Vec<usize>> {
-        Some(self.settle(false))
-    }
-
-    fn settle(&mut self, _: bool) -> Vec<usize> {
-        stencil_mpi_rank::refuse("the function of an MPI_Op cannot send or receive")
     }
 }

@@ -98,17 +98,9 @@ pub struct Fingerprint {
 }
 
 impl Fingerprint {
-    /// Names the first thing that this machine lacks.
-    pub fn check_machine(&self) -> Result<(), String> {
-        self.check_machine_except(|_| false).map(drop)
-    }
-
-    /// The same, but a file may differ if it `will_change` before the image is restored. Returns
-    /// whether none differs.
-    pub fn check_machine_except(
-        &self,
-        will_change: impl Fn(&Path) -> bool,
-    ) -> Result<bool, String> {
+    /// Names the first thing that this machine lacks. A file may differ if it `will_change` before the
+    /// image is restored. Returns whether none differs.
+    pub fn check_machine(&self, will_change: impl Fn(&Path) -> bool) -> Result<bool, String> {
         self.processor.check().map_err(sentence)?;
         let differing = Vec::from_iter(self.files.iter().filter(|it| it.open().is_err()));
         // The second look is for a file that has been put back since the first.
@@ -128,18 +120,20 @@ mod tests {
         std::fs::write(&library, "one").unwrap();
         let files = vec![MappedFile::new(library.path()).unwrap()];
         let same = Fingerprint { processor: machine::processor(), files };
-        assert_eq!(same.check_machine(), Ok(()));
+        assert_eq!(same.check_machine(|_| false), Ok(true));
 
         let mut other = same.clone();
         if let Some(name) = other.processor.instructions.pop_first() {
-            assert!(other.check_machine().unwrap_err().ends_with(&format!("adds {name}")));
+            assert!(other.check_machine(|_| false).unwrap_err().ends_with(&format!("adds {name}")));
         }
         other.processor.instructions.insert("avx1024".into());
-        assert!(other.check_machine().unwrap_err().ends_with("lacks avx1024"));
+        assert!(other.check_machine(|_| false).unwrap_err().ends_with("lacks avx1024"));
         other.processor.maker = "Cray".into();
-        assert!(other.check_machine().unwrap_err().contains("a Cray processor"));
+        assert!(other.check_machine(|_| false).unwrap_err().contains("a Cray processor"));
 
         std::fs::write(&library, "two").unwrap();
-        assert!(same.check_machine().unwrap_err().contains(library.path().to_str().unwrap()));
+        assert!(
+            same.check_machine(|_| false).unwrap_err().contains(library.path().to_str().unwrap())
+        );
     }
 }

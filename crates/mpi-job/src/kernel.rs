@@ -21,7 +21,7 @@ use stencil_mpi_rank::shared::{Order, Round, Slot};
 use crate::failure::Failure;
 use crate::host::Host;
 use crate::process::Process;
-use crate::relay::{Location, Relay};
+use crate::relay::Relay;
 use crate::{output, spawn};
 
 /// The kernel's name. Each launch writes the field of images, and its first parameter is one of the
@@ -161,7 +161,7 @@ impl Ranks {
             files::would_put_back(self.folder(), job, task.iteration.0, path).unwrap_or(true)
         };
         let can_be_tried = Fingerprint::of_image(image)?
-            .check_machine_except(will_change)
+            .check_machine(will_change)
             .map_err(Failure::of_unlike_machine)?;
         // Another cluster may differ in ways that only a restore shows.
         if can_be_tried && files::generation_of(saved_by) != files::generation_of(attempt) {
@@ -261,14 +261,10 @@ impl Ranks {
         for process in locked.iter_mut().flat_map(|it| it.as_mut()) {
             earlier.iter().try_for_each(|it| process.give_record(it))?;
         }
-        let mut processes = locked.iter_mut().map(|process| Location::Local(process.as_mut()));
-        let locate =
-            |worker: Option<u32>| worker.map(Location::Remote).or_else(|| processes.next());
-        let locations = workers.into_iter().filter_map(locate).collect();
+        let ranks = (workers, locked.iter_mut().map(|process| process.as_mut()));
 
         let order = Order { budget: task.params[1].u64(), ..order };
-        let (relay, began) =
-            (Relay::new(self.host.segment(), locations, Some(peers)), Instant::now());
+        let (relay, began) = (Relay::new(self.host.segment(), ranks, Some(peers)), Instant::now());
         let outcome = (relay.run(order, |it| self.keep_last_words(task, it))?, began.elapsed());
 
         // The iteration cannot be committed before this task ends, and so not without its records.

@@ -8,7 +8,7 @@ use stencil_mpi_rank::shared::{Order, Round};
 use crate::failure::Failure;
 use crate::host::Host;
 use crate::process::Process;
-use crate::relay::{Location, Relay};
+use crate::relay::Relay;
 use crate::{Program, output, pace};
 
 /// Runs `program` to its end, and shows what it prints. It defines what a cluster must give.
@@ -26,8 +26,8 @@ fn run(program: Program) -> Result<(), Failure> {
     processes.iter_mut().try_for_each(|process| process.open_files(order))?;
     loop {
         let began = Instant::now();
-        let locations = processes.iter_mut().map(Some).map(Location::Local).collect();
-        let outcome = Relay::new(host.segment(), locations, None).run(order, |_| {});
+        let ranks = (vec![None; processes.len()], processes.iter_mut().map(Some));
+        let outcome = Relay::new(host.segment(), ranks, None).run(order, |_| {});
         let ran = began.elapsed();
         for process in &mut processes {
             process.take_record(&mut Default::default())?;

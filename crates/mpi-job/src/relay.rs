@@ -25,14 +25,6 @@ const FAILURE_GRACE: Duration = Duration::from_secs(5);
 /// A deadlock names at most this many ranks.
 const NAMED_MAX: usize = 8;
 
-/// Where a rank is.
-pub enum Location<'a> {
-    /// Here, with no process if it ended before it came.
-    Local(Option<&'a mut Process>),
-    /// On this worker.
-    Remote(u32),
-}
-
 pub struct Relay<'a> {
     segment: Segment<'a>,
     peers: Option<&'a mut dyn Peers>,
@@ -61,28 +53,20 @@ struct Local<'a> {
 }
 
 impl<'a> Relay<'a> {
-    /// `locations` has one for each rank of the job, in order.
+    /// `workers` has each rank's, unless that is this one. The ranks that are here have `processes`, in
+    /// order, but for those that had ended before they came.
     pub fn new(
         segment: Segment<'a>,
-        locations: Vec<Location<'a>>,
+        (workers, processes): (Vec<Option<u32>>, impl Iterator<Item = Option<&'a mut Process>>),
         peers: Option<&'a mut dyn Peers>,
     ) -> Self {
-        let (mut locals, mut workers) = (Vec::new(), Vec::new());
-        for (rank, location) in (0..).zip(locations) {
-            segment.slot(rank).is_local.store(matches!(location, Location::Local(_)), Relaxed);
-            workers.push(match location {
-                Location::Local(process) => {
-                    locals.push(Local { rank, process, has_failed: false });
-                    None
-                }
-                Location::Remote(worker) => Some(worker),
-            });
-        }
+        let ranks = || (0..).zip(workers.iter().map(Option::is_none));
+        ranks().for_each(|(rank, is_local)| segment.slot(rank).is_local.store(is_local, Relaxed));
+        let local = |((rank, _), process)| Local { rank, process, has_failed: false };
+        let locals = Vec::from_iter(ranks().filter(|it| it.1).zip(processes).map(local));
         let outgoing = BTreeMap::from_iter(workers.iter().flatten().map(|&it| (it, Vec::new())));
-        segment
-            .common
-            .is_crowded
-            .store(!outgoing.is_empty() || locals.len() > spawn::cpus(), Relaxed);
+        let is_crowded = !outgoing.is_empty() || locals.len() > spawn::cpus();
+        segment.common.is_crowded.store(is_crowded, Relaxed);
         let (backlogs, reports, failed_at, failures, packets, frames) = Default::default();
         Self {
             segment,

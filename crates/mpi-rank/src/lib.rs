@@ -77,15 +77,10 @@ pub fn recv(from: u32, into: &mut [u8]) -> Result<(), Vec<usize>> {
 /// Waits for a *standstill*, in which every rank waits here or in [`recv`], or has ended. Returns how
 /// many bytes from each rank were then unread. Timing has no part in that.
 ///
-/// The job fails as deadlocked if no rank has sent, received, ended or noted [`progress`] since the
-/// last standstill.
-pub fn settle() -> Vec<usize> {
-    with(Rank::settle)
-}
-
-/// Notes that the program has gone on, as it does after a test that found no message.
-pub fn progress() {
-    with(|rank| rank.has_progressed = true)
+/// The job fails as deadlocked if no rank has sent, received or ended since the last standstill, unless
+/// one `is_polling`, and so will carry on even if it finds no message.
+pub fn settle(is_polling: bool) -> Vec<usize> {
+    with(|rank| rank.settle(is_polling))
 }
 
 /// Takes as much logical time as a short send, so the iteration may end here.

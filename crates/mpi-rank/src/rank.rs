@@ -38,7 +38,7 @@ pub struct Rank {
     budget: u32,
     hash: u64,
     /// Whether it has got further since the last standstill.
-    pub has_progressed: bool,
+    has_progressed: bool,
     is_finalized: bool,
     busy_since: Duration,
     /// Whether the relay has yet to be woken for the outbox. That waits until the rank next receives or
@@ -162,7 +162,8 @@ impl Rank {
         Ok(())
     }
 
-    pub fn settle(&mut self) -> Vec<usize> {
+    pub fn settle(&mut self, is_polling: bool) -> Vec<usize> {
+        self.has_progressed |= is_polling;
         self.spend(SETTLE_TICKS);
         while self.block() != Order::RUN_SETTLED {}
         self.unread()

@@ -104,13 +104,8 @@ pub fn type_create_subarray(mpi: &mut Mpi, part: Subarray, types: Derived) -> Re
     add(mpi, layout, newtype)
 }
 
-pub fn type_create_resized(
-    mpi: &mut Mpi,
-    oldtype: Datatype,
-    lb: Aint,
-    extent: Aint,
-    newtype: Out<Datatype>,
-) -> Result {
+pub fn type_create_resized(mpi: &mut Mpi, bounds: Bounds, newtype: Out<Datatype>) -> Result {
+    let (oldtype, lb, extent) = bounds;
     add(mpi, Layout::clone(mpi.datatypes.get(oldtype)?).resized(lb, extent), newtype)
 }
 
@@ -127,12 +122,7 @@ pub fn type_size(mpi: &mut Mpi, datatype: Datatype, size: Out<i32>) -> Result {
     mpi.datatypes.get(datatype).map(|it| size.set(it.size.try_into().unwrap_or(UNDEFINED)))
 }
 
-pub fn type_get_extent(
-    mpi: &mut Mpi,
-    datatype: Datatype,
-    lb: Out<Aint>,
-    extent: Out<Aint>,
-) -> Result {
+pub fn type_get_extent(mpi: &mut Mpi, datatype: Datatype, (lb, extent): OutBounds) -> Result {
     let layout = mpi.datatypes.get(datatype)?;
     lb.set(layout.lower);
     extent.set(layout.extent);

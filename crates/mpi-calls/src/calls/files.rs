@@ -24,9 +24,7 @@ fn complete(mpi: &mut Mpi, fh: File, size: usize, status: Out<Status>) -> Result
 pub fn file_open(
     mpi: &mut Mpi,
     comm: Comm,
-    filename: Text,
-    amode: i32,
-    _info: Info,
+    (filename, amode, _): Opening,
     fh: Out<File>,
 ) -> Result {
     let options = MODE_CREATE | MODE_EXCL | MODE_APPEND | MODE_DELETE_ON_CLOSE | MODE_UNIQUE_OPEN;

@@ -52,6 +52,13 @@ tuples! {
     OutAxes { maxdims: i32, dims: OutArray<i32>, periods: OutArray<Flag> }
     /// An array's axes, and a box within it.
     Subarray { ndims: i32, array_of_sizes: Array<i32>, array_of_subsizes: Array<i32>, array_of_starts: Array<i32>, order: i32 }
+    /// A step along an axis, and the ranks at that distance on both sides.
+    Shift { direction: i32, disp: i32, rank_source: Out<i32>, rank_dest: Out<i32> }
+    /// The bounds of a datatype, as a call sets them and as one tells them.
+    Bounds { oldtype: Datatype, lb: Aint, extent: Aint }
+    OutBounds { lb: Out<Aint>, extent: Out<Aint> }
+    /// A file, and how to open it.
+    Opening { filename: Text, amode: i32, info: Info }
     /// The part of a file that a rank sees.
     View { disp: Offset, etype: Datatype, filetype: Datatype, datarep: Text }
     /// A datatype, and one that is made from it.

@@ -49,14 +49,8 @@ pub fn cart_get(mpi: &mut Mpi, comm: Comm, axes: OutAxes, coords: OutArray<i32>)
     cart_coords(mpi, comm, own.rank as i32, maxdims, coords)
 }
 
-pub fn cart_shift(
-    mpi: &mut Mpi,
-    comm: Comm,
-    direction: i32,
-    disp: i32,
-    rank_source: Out<i32>,
-    rank_dest: Out<i32>,
-) -> Result {
+pub fn cart_shift(mpi: &mut Mpi, comm: Comm, shift: Shift) -> Result {
+    let (direction, disp, rank_source, rank_dest) = shift;
     let (comm, axis) = (mpi.comms.get(comm)?, direction as usize);
     let grid = comm.grid()?;
     ensure!(axis < grid.0.len(), "the grid has no direction {direction}");

@@ -163,10 +163,12 @@ fn a_changed_library_or_a_damaged_image_is_refused() {
     outcome(&mut command).unwrap();
     let mut bytes = fs::read(folder.path().join("image")).unwrap();
     let fingerprint = Fingerprint::of_image(&bytes).unwrap();
-    assert_eq!(fingerprint.check_machine(), Ok(()));
+    assert_eq!(fingerprint.check_machine(|_| false), Ok(true));
 
     fs::write(folder.path().join("library"), vec![2; 8 << 20]).unwrap();
-    assert!(fingerprint.check_machine().unwrap_err().contains("/library` is not the file"));
+    assert!(
+        fingerprint.check_machine(|_| false).unwrap_err().contains("/library` is not the file")
+    );
     assert_refused(command.env("RANK_IMAGE", "image"), "/library` is not the file");
     bytes[50_000] ^= 1;
     fs::write(folder.path().join("damaged"), bytes).unwrap();

@@ -7,7 +7,7 @@ use stencil_model::{Buffer, PartitionId};
 use stencil_mpi_rank::shared::{Common, Slot};
 
 use crate::host::Host;
-use crate::relay::{Location, Relay};
+use crate::relay::Relay;
 use crate::{Program, packets};
 
 const RANKS: u32 = 3;
@@ -45,8 +45,8 @@ pub fn packets(input: &[u8]) {
     _ = packets::take_sent(segment, 0, &mut Vec::new());
 
     let mut mesh = Mesh(frame);
-    let locations = vec![Location::Local(None), Location::Local(None), Location::Remote(1)];
-    let mut relay = Relay::new(segment, locations, Some(&mut mesh));
+    let ranks = (vec![None, None, Some(1)], [None, None].into_iter());
+    let mut relay = Relay::new(segment, ranks, Some(&mut mesh));
     _ = relay.serve_mesh().and_then(|_| relay.serve_mesh());
 }
 
