@@ -8,7 +8,7 @@ macro_rules! constants {
         $(pub(crate) const $name: $type = $value;)*
 
         fn listed() -> Vec<Constant> {
-            vec![$(Constant::new(stringify!($name), stringify!($type), $name)),*]
+            vec![$(constant(stringify!($name), stringify!($type), $name)),*]
         }
     };
 }
@@ -124,23 +124,21 @@ pub struct Constant {
     pub value: i32,
 }
 
-impl Constant {
-    fn new(name: &'static str, kind: &'static str, value: impl Into<i32>) -> Self {
-        Self { name, kind, value: value.into() }
-    }
+fn constant(name: &'static str, kind: &'static str, value: impl Into<i32>) -> Constant {
+    Constant { name, kind, value: value.into() }
 }
 
 /// Every constant that is a number.
 pub fn all() -> Vec<Constant> {
     let mut all = listed();
     for (index, (name, _)) in ELEMENTS.iter().enumerate() {
-        all.push(Constant::new(name, "Datatype", Datatype::new(index + 1)));
+        all.push(constant(name, "Datatype", Datatype::new(index + 1)));
     }
     for (index, (name, _)) in OPERATORS.iter().enumerate() {
-        all.push(Constant::new(name, "Op", Op::new(index + 1)));
+        all.push(constant(name, "Op", Op::new(index + 1)));
     }
     for (name, value) in ERRORS.split(' ').zip(ERR_IN_STATUS + 1..) {
-        all.push(Constant::new(name, "i32", value));
+        all.push(constant(name, "i32", value));
     }
     all
 }

@@ -37,6 +37,9 @@ pub(crate) struct Envelope {
     pub tag: i32,
 }
 
+/// The world rank to which a message goes, and its label.
+pub(crate) type Route = (u32, Envelope);
+
 /// What a receive selects messages by.
 #[derive(Clone, Copy)]
 pub(crate) struct Pattern {
@@ -141,28 +144,17 @@ pub(crate) struct Matcher {
 }
 
 impl Matcher {
-    pub fn send(&mut self, stream: u32, envelope: Envelope, data: &[u8]) {
-        self.write(stream, envelope, data, false);
+    pub fn send(&mut self, to: u32, envelope: Envelope, data: &[u8]) {
+        self.write((to, envelope), data, false);
     }
 
     /// Returns the receive of the receipt.
-    pub fn send_synchronously(
-        &mut self,
-        stream: u32,
-        envelope: Envelope,
-        data: &[u8],
-    ) -> Result<Rc<Receive>> {
-        let tag = self.write(stream, envelope, data, true).receipt_tag();
-        self.post(Pattern { context: RECEIPTS, tag, stream: Some(stream) }, None)
+    pub fn send_synchronously(&mut self, route: Route, data: &[u8]) -> Result<Rc<Receive>> {
+        let tag = self.write(route, data, true).receipt_tag();
+        self.post(Pattern { context: RECEIPTS, tag, stream: Some(route.0) }, None)
     }
 
-    fn write(
-        &mut self,
-        stream: u32,
-        envelope: Envelope,
-        data: &[u8],
-        wants_receipt: bool,
-    ) -> Header {
+    fn write(&mut self, (stream, envelope): Route, data: &[u8], wants_receipt: bool) -> Header {
         self.lamport_clock += 1;
         let (lamport_clock, size) = (self.lamport_clock, data.len());
         let header = Header { stream, envelope, lamport_clock, wants_receipt, size };

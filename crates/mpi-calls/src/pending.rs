@@ -6,7 +6,7 @@ use crate::Result;
 use crate::arguments::Status;
 use crate::constants::{ANY_TAG, PROC_NULL};
 use crate::layout::Buffer;
-use crate::matching::{Envelope, Matcher, Pattern, Receive};
+use crate::matching::{Matcher, Pattern, Receive, Route};
 use crate::trees::Exchange;
 
 pub(crate) const FROM_NOBODY: Status = Status::new(PROC_NULL, ANY_TAG, 0);
@@ -14,7 +14,7 @@ pub(crate) const FROM_NOBODY: Status = Status::new(PROC_NULL, ANY_TAG, 0);
 /// A send or a receive whose arguments have been checked. `MPI_PROC_NULL` has no other end.
 #[derive(Clone)]
 pub(crate) enum Transfer {
-    Send(Buffer, Option<(u32, Envelope)>),
+    Send(Buffer, Option<Route>),
     Receive(Buffer, Option<Pattern>),
 }
 

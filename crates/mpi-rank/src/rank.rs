@@ -30,7 +30,8 @@ const SLEEP_MAX: Duration = Duration::from_secs(3600);
 pub struct Rank {
     pub id: u32,
     pub segment: Segment<'static>,
-    inboxes: Vec<Inbox>,
+    /// By sender. Most are never made, which keeps the images of a large job small.
+    inboxes: Vec<Option<Box<Inbox>>>,
     round: Round,
     /// A Lamport clock, which starts from zero in each iteration. Ranks in the same phase of the
     /// program have nearly the same time, so they reach the budget together.
@@ -52,7 +53,7 @@ impl Rank {
         let mut rank = Self {
             id,
             segment,
-            inboxes: (0..segment.size()).map(|_| Inbox::default()).collect(),
+            inboxes: (0..segment.size()).map(|_| None).collect(),
             round: Round::default(),
             clock: 0,
             budget: 0,
@@ -68,6 +69,10 @@ impl Rank {
 
     fn slot(&self) -> &'static Slot {
         self.segment.slot(self.id)
+    }
+
+    fn inbox(&mut self, from: u32) -> &mut Inbox {
+        self.inboxes[from as usize].get_or_insert_default()
     }
 
     pub fn send(&mut self, to: u32, parts: &[&[u8]]) {
@@ -90,7 +95,7 @@ impl Rank {
         let header = Header { round: self.round, clock: self.clock, from: self.id, to, len };
         let parts = [bytemuck::bytes_of(&header), head, body];
         if to == self.id {
-            let inbox = &mut self.inboxes[to as usize];
+            let inbox = self.inbox(to);
             parts.iter().for_each(|part| inbox.extend(part.len()).copy_from_slice(part));
         } else if reader.is_local.load(Relaxed) {
             self.push(self.segment.ring(self.id, to), &parts, Some(reader));
@@ -123,8 +128,8 @@ impl Rank {
     pub fn recv(&mut self, from: u32, mut into: &mut [u8]) -> Result<(), Vec<usize>> {
         self.announce();
         while !into.is_empty() {
-            let left = self.inboxes[from as usize].left_in_packet;
-            self.inboxes[from as usize].left_in_packet = if left == 0 {
+            let left = self.inbox(from).left_in_packet;
+            self.inbox(from).left_in_packet = if left == 0 {
                 let mut header = Header::default();
                 self.read(from, bytemuck::bytes_of_mut(&mut header))?;
                 if header.round.iteration() == self.round.iteration() {
@@ -144,7 +149,7 @@ impl Rank {
     /// Reads bytes of one packet. A packet arrives whole, so they are in one place or in none.
     fn read(&mut self, from: u32, into: &mut [u8]) -> Result<(), Vec<usize>> {
         let (ring, sender) = (self.segment.ring(from, self.id), self.segment.slot(from));
-        while self.inboxes[from as usize].pop(into) == 0 {
+        while self.inbox(from).pop(into) == 0 {
             let round = self.round;
             // This is looked at first, since the sender's last bytes come before its stop.
             let has_stopped = from == self.id || sender.has_stopped_in(round);
@@ -171,7 +176,10 @@ impl Rank {
 
     fn unread(&mut self) -> Vec<usize> {
         self.empty_rings();
-        self.inboxes.iter().map(|inbox| inbox.sent_before(self.round)).collect()
+        self.inboxes
+            .iter()
+            .map(|it| it.as_ref().map_or(0, |it| it.sent_before(self.round)))
+            .collect()
     }
 
     pub fn finalize(&mut self) {
@@ -236,9 +244,9 @@ impl Rank {
     }
 
     fn empty_rings(&mut self) {
-        for (from, inbox) in (0..).zip(&mut self.inboxes).filter(|(from, _)| *from != self.id) {
-            inbox.absorb(self.segment.ring(from, self.id));
-        }
+        let (segment, id) = (self.segment, self.id);
+        let rings = (0..segment.size()).filter(|&it| it != id).map(|it| (it, segment.ring(it, id)));
+        rings.filter(|it| it.1.available() > 0).for_each(|(it, ring)| self.inbox(it).absorb(ring));
     }
 
     fn count_busy(&mut self) {

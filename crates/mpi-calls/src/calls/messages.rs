@@ -2,11 +2,11 @@
 
 use super::prelude::*;
 use super::requests::poll;
-use crate::matching::Envelope;
+use crate::matching::Route;
 use crate::pending::{FROM_NOBODY, Operation, Pending, Transfer};
 
 /// The stream and the envelope of a message, unless it is for `MPI_PROC_NULL`.
-fn route(mpi: &Mpi, (dest, tag, comm): Dest) -> Result<Option<(u32, Envelope)>> {
+fn route(mpi: &Mpi, (dest, tag, comm): Dest) -> Result<Option<Route>> {
     let comm = mpi.comms.get(comm)?;
     let route = || Ok((comm.members[comm.check_rank(dest)?], comm.envelope(tag)?));
     (dest != PROC_NULL).then(route).transpose()
@@ -52,10 +52,8 @@ pub fn recv_init(mpi: &mut Mpi, data: Received, source: Source, request: Out<Req
 
 fn send_synchronously(mpi: &mut Mpi, data: Sent, dest: Dest) -> Result<Pending> {
     let buffer = mpi.buffer(data)?;
-    let Some((stream, envelope)) = route(mpi, dest)? else {
-        return Ok(Pending::Done(Status::EMPTY));
-    };
-    mpi.matcher.send_synchronously(stream, envelope, &buffer.pack()).map(Pending::Receive)
+    let Some(route) = route(mpi, dest)? else { return Ok(Pending::Done(Status::EMPTY)) };
+    mpi.matcher.send_synchronously(route, &buffer.pack()).map(Pending::Receive)
 }
 
 pub fn ssend(mpi: &mut Mpi, data: Sent, dest: Dest) -> Result {
