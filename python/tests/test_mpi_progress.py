@@ -63,3 +63,23 @@ def test_a_kill_from_outside_that_a_handler_passes_on_costs_only_a_rollback(own_
         with job.awaiting("resumed"):
             os.kill(job.ranks()[0], signal.SIGTERM)
         job.end()
+
+
+PASSES_ROUND = """
+int sent = me + step, got;
+MPI_Sendrecv(&sent, 1, MPI_INT, (me + 1) % 6, 0, &got, 1, MPI_INT, (me + 5) % 6, 0, MPI_COMM_WORLD,
+             MPI_STATUS_IGNORE);
+if (got != (me + 5) % 6 + step) exit(5)"""
+
+
+def test_workers_without_rank_0_find_each_other_after_every_move(own_cluster, tmp_path):
+    build_loop(tmp_path, each=PASSES_ROUND)
+    with running(own_cluster, tmp_path, ranks=6) as job:
+        for count in 1, 6, 3:
+            job.save()
+            with job.awaiting("patched"):
+                own_cluster.run("move", "job", "--count", count)
+        job.save()
+        assert not own_cluster.events("job", "resumed")
+        job.roll_back()
+        job.end()

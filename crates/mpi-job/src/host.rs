@@ -39,3 +39,14 @@ impl Host {
         unsafe { Segment::at(self.mapping.as_mut_ptr(), self.program.ranks) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_largest_jobs_rings_fit_below_the_variables() {
+        let (room, variables) = (stencil_mpi_image::RESERVED.len(), 512 << 30);
+        assert!(Segment::bytes(crate::RANKS_MAX) + variables <= room);
+    }
+}

@@ -9,7 +9,7 @@ use crate::pending::Pending;
 use crate::reduction::{Combiner, OperatorScope, Reduction};
 
 /// Above this, the square of the ranks in messages costs more than two standstills (`journal/mpi-scale.md`).
-const ALL_TO_ALL_RANKS_MAX: usize = 32;
+const ALL_TO_ALL_RANKS_MAX: usize = 64;
 
 fn reduction(mpi: &Mpi, (sendbuf, recvbuf, count, datatype, op): Operands) -> Result<Reduction> {
     let input =
