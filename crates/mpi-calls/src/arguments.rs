@@ -239,17 +239,12 @@ impl Text {
 pub struct UserFunction(*mut u8);
 
 impl UserFunction {
-    /// Both addresses must hold `count` items of the datatype.
-    pub(crate) unsafe fn call(
-        self,
-        [left, right]: [*mut u8; 2],
-        mut count: i32,
-        mut datatype: i32,
-    ) {
+    /// Both addresses must hold `count` items of the datatype `kind`.
+    pub(crate) unsafe fn call(self, [left, right]: [*mut u8; 2], mut count: i32, mut kind: i32) {
         type Function = unsafe extern "C" fn(*mut u8, *mut u8, *mut i32, *mut i32);
         // SAFETY: the standard gives the function this signature in C and in Fortran.
         unsafe {
-            std::mem::transmute::<*mut u8, Function>(self.0)(left, right, &mut count, &mut datatype)
+            std::mem::transmute::<*mut u8, Function>(self.0)(left, right, &mut count, &mut kind)
         }
     }
 }

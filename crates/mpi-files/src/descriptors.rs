@@ -27,7 +27,7 @@ pub fn status_of(fd: usize) -> Option<(BorrowedFd<'static>, Stat)> {
     Some((fd, fstat(fd).ok()?))
 }
 
-pub fn identity(status: &Stat) -> (u64, u64) {
+pub fn identity(status: &Stat) -> Identity {
     (status.st_dev, status.st_ino)
 }
 

@@ -23,12 +23,8 @@ pub fn generation_of(attempt: u64) -> u64 {
 
 /// Enters `job` in the store of the job `first`, from which it descends, or else makes its own.
 /// Nothing else makes one, so a process that wakes after the job has ended can change no file.
-pub fn prepare(working_directory: &Path, first: u64, job: u64) -> Result<()> {
-    enter(working_directory, first, job, |_| Ok(())).map(drop)
-}
-
-/// The same, and returns the store. That is first given to `if_new`, unless it knows the job.
-pub(crate) fn enter(
+/// It returns the store. That is first given to `if_new`, unless it knows the job.
+pub fn enter(
     working_directory: &Path,
     first: u64,
     job: u64,
@@ -59,7 +55,7 @@ pub(crate) fn enter(
     Ok(root.ancestors().take(2).try_for_each(sync).map(|()| root)?)
 }
 
-/// The store's number for the first attempt of a job that has been [prepared](prepare).
+/// The store's number for the first attempt of a job that has been [entered](enter).
 pub(crate) fn first_attempt(working_directory: &Path, first: u64, job: u64) -> Result<u64> {
     let store = Store::find(working_directory, first, 0)?;
     let jobs = entries(&store.root, "job").with_context(|| store.why_closed())?;
@@ -224,7 +220,7 @@ mod tests {
         let begin = |attempt, is_current: &dyn Fn() -> bool| {
             roll_back(folder, job, number_attempt(folder, job, job, attempt, is_current)?, 0)
         };
-        prepare(folder, job, job).unwrap();
+        enter(folder, job, job, |_| Ok(())).unwrap();
         begin(3 << 20, &|| true).unwrap();
         begin(2 << 20, &|| true).unwrap();
         begin(2 << 20, &|| unreachable!("it is listed")).unwrap();

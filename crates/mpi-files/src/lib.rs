@@ -55,7 +55,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
 pub use descriptors::{link_to, note_standard_streams, standard_streams};
-pub use exports::{check_descent, forget, generation_of, number_attempt, number_rollback, prepare};
+pub use exports::{check_descent, enter, forget, generation_of, number_attempt, number_rollback};
 pub use mailbox::{Mailbox, Variables};
 pub use merging::prune;
 pub use needs::note_needs;

@@ -33,7 +33,7 @@ pub struct Mailbox(pub PathBuf);
 
 /// The driver's side.
 impl Mailbox {
-    /// [Prepares](crate::prepare) a job, and gives its mailbox.
+    /// [Enters](crate::enter) a job, and gives its mailbox.
     /// The job keeps its first driver's variables, and those that the job `first` had besides.
     pub fn prepare(
         working_directory: &Path,

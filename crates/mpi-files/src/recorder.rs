@@ -45,6 +45,7 @@ struct Progress {
 }
 
 /// Keeps what a rollback needs in order to undo one rank's changes. It is a part of the rank's image.
+#[derive(Default)]
 pub struct Recorder {
     store: Store,
     rank: u32,
@@ -70,21 +71,8 @@ impl Recorder {
     /// Starts the record of a fresh rank, in the job's working directory.
     pub fn new(job: u64, attempt: u64, rank: u32) -> Result<Self> {
         let working_directory = std::env::current_dir()?;
-        Ok(Self {
-            store: Store::find(&working_directory, job, attempt)?,
-            rank,
-            working_directory,
-            epoch: None,
-            progress: None,
-            is_current: false,
-            versions: Versions::default(),
-            hashes: Remembered::default(),
-            stand_ins: StandIns::default(),
-            changed: BTreeSet::new(),
-            held: Vec::new(),
-            saved_period: 0,
-            archived: Outputs::default(),
-        })
+        let store = Store::find(&working_directory, job, attempt)?;
+        Ok(Self { store, rank, working_directory, ..Self::default() })
     }
 
     /// Notes that `epoch` begins.
@@ -131,7 +119,7 @@ impl Recorder {
             _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
         }
         for path in unsynced {
-            if_there(sync(path)).with_context(|| format!("syncing `{}`", path.display()))?;
+            sync(path).with_context(|| format!("syncing `{}`", path.display()))?;
         }
         if !self.changed.is_empty() {
             let folder = self.progress()?.period.folder(&self.store.gated(&self.store.root));

@@ -34,7 +34,7 @@
 //! A note is a symbolic link, since one call makes it whole, and fails if another rank was first.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
@@ -42,9 +42,10 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{Access, AtFlags, CWD, StatxFlags, access, statx, syncfs};
+use rustix::fs::{Access, AtFlags, CWD, StatxFlags, access, statx};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+pub use stencil_durable::sync_if_stored as sync;
 use stencil_model::files::Version;
 use stencil_paths::Gate;
 pub use stencil_paths::stores::{entries, if_there, unless};
@@ -113,6 +114,7 @@ pub struct Periods {
 }
 
 /// One attempt's access to a job's store.
+#[derive(Default)]
 pub struct Store {
     pub job: u64,
     pub attempt: u64,
@@ -329,14 +331,4 @@ pub fn is_there(path: &Path) -> bool {
 pub fn make_folder(path: &Path) -> io::Result<()> {
     unless(ErrorKind::AlreadyExists, DirBuilder::new().mode(0o700).create(path))?;
     if is_trusted(path) { Ok(()) } else { Err(ErrorKind::PermissionDenied.into()) }
-}
-
-pub fn sync(path: &Path) -> io::Result<()> {
-    match File::open(path) {
-        // The user may write to it, but not read it.
-        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
-            Ok(syncfs(path.ancestors().find_map(|it| File::open(it).ok()).ok_or(error)?)?)
-        }
-        file => file?.sync_all(),
-    }
 }

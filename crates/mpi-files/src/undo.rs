@@ -88,7 +88,7 @@ impl Undo<'_> {
         for &(path, mode) in modes.iter().rev() {
             self.set_folders_mode(path, mode).with_context(|| why(path))?;
         }
-        Ok(folders.into_iter().try_for_each(|it| if_there(sync(it)).map(drop))?)
+        Ok(folders.into_iter().try_for_each(sync)?)
     }
 
     fn set_folders_mode(&self, path: &Path, mode: u32) -> io::Result<()> {

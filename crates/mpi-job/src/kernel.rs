@@ -43,16 +43,9 @@ pub fn register(registry: &mut Registry) {
         let (program, first_job, mailbox): (_, _, OsString) =
             postcard::from_bytes(config).map_err(|error| error.to_string())?;
         let host = Host::new(program).map_err(|error| Failure::from(error).on_worker())?;
-        Ok(Ranks {
-            host: host.into(),
-            first_job,
-            mailbox: files::Mailbox(mailbox.into()),
-            ids: OnceLock::new(),
-            attempt: OnceLock::new(),
-            may_replay: true.into(),
-            here: Mutex::default(),
-            latest: Mutex::default(),
-        })
+        let (host, mailbox) = (host.into(), files::Mailbox(mailbox.into()));
+        let (ids, attempt, is_live, here, latest) = Default::default();
+        Ok(Ranks { host, first_job, mailbox, ids, attempt, is_live, here, latest })
     });
 }
 
@@ -66,8 +59,8 @@ struct Ranks {
     ids: OnceLock<(u64, u64)>,
     /// That store's number for this attempt, once [`UNDO`] has settled it.
     attempt: OnceLock<u64>,
-    /// Whether earlier attempts may have records of clocks for the coming iterations.
-    may_replay: AtomicBool,
+    /// Whether it has passed the last iteration of which earlier attempts have records of clocks.
+    is_live: AtomicBool,
     here: Mutex<BTreeMap<u32, Weak<SharedProcess>>>,
     /// The latest iteration to be run.
     latest: Mutex<Option<(Iteration, Outcome)>>,
@@ -256,8 +249,8 @@ impl Ranks {
             ids.map(PartitionId).collect()
         }));
         let mut locked = Vec::from_iter(local.iter().map(|process| process.lock()));
-        let earlier = if self.may_replay.load(Relaxed) { readings.load()? } else { None };
-        self.may_replay.store(earlier.is_some(), Relaxed);
+        let earlier = if self.is_live.load(Relaxed) { None } else { readings.load()? };
+        self.is_live.store(earlier.is_none(), Relaxed);
         for process in locked.iter_mut().flat_map(|it| it.as_mut()) {
             earlier.iter().try_for_each(|it| process.give_record(it))?;
         }

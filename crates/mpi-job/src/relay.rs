@@ -33,6 +33,12 @@ pub struct Relay<'a> {
     workers: Vec<Option<u32>>,
     /// By worker, the packets for the next frame.
     outgoing: BTreeMap<u32, Vec<u8>>,
+    seen: Seen,
+}
+
+/// What a relay has gathered in its iteration.
+#[derive(Default)]
+struct Seen {
     /// By sender, the packets from the mesh that wait for room in a ring, and all behind those.
     backlogs: BTreeMap<u32, VecDeque<Vec<u8>>>,
     /// The reports so far. Another worker may be one round ahead.
@@ -67,21 +73,7 @@ impl<'a> Relay<'a> {
         let outgoing = BTreeMap::from_iter(workers.iter().flatten().map(|&it| (it, Vec::new())));
         let is_crowded = !outgoing.is_empty() || locals.len() > spawn::cpus();
         segment.common.is_crowded.store(is_crowded, Relaxed);
-        let (backlogs, reports, failed_at, failures, packets, frames) = Default::default();
-        Self {
-            segment,
-            peers,
-            locals,
-            workers,
-            outgoing,
-            backlogs,
-            reports,
-            failed_at,
-            failures,
-            heard_out: 0,
-            packets,
-            frames,
-        }
+        Self { segment, peers, locals, workers, outgoing, seen: Seen::default() }
     }
 
     /// Runs the iteration that `order` begins. Returns whether every rank has ended. Before the
@@ -102,7 +94,7 @@ impl<'a> Relay<'a> {
         let mut running_before = None;
         loop {
             let mut reports = self.run_round(order)?;
-            if self.failed_at.is_some() {
+            if self.seen.failed_at.is_some() {
                 return Ok(None);
             }
             reports.retain(|&(_, report)| report != Report::Ended);
@@ -111,7 +103,8 @@ impl<'a> Relay<'a> {
                 self.share_out_time();
                 return Ok(Some(reports.is_empty()));
             } else if running_before == Some(reports.len()) && !has(Report::Blocked) {
-                self.failures.insert(0, deadlock(reports.iter().map(|&(rank, _)| rank).collect()));
+                let waiting = reports.iter().map(|&(rank, _)| rank).collect();
+                self.seen.failures.insert(0, deadlock(waiting));
                 return Ok(None);
             }
             running_before = Some(reports.len());
@@ -140,9 +133,10 @@ impl<'a> Relay<'a> {
                 self.check_attempt()?;
             }
             let has_worked = self.serve_ranks(round, is_check_due)? | self.serve_mesh()?;
-            let is_over = self.reports.get(&round).is_some_and(|it| it.len() == self.workers.len());
-            if is_over || self.failed_at.is_some_and(|at| now > at + FAILURE_GRACE) {
-                return Ok(self.reports.remove(&round).unwrap_or_default());
+            let is_over =
+                self.seen.reports.get(&round).is_some_and(|it| it.len() == self.workers.len());
+            if is_over || self.seen.failed_at.is_some_and(|at| now > at + FAILURE_GRACE) {
+                return Ok(self.seen.reports.remove(&round).unwrap_or_default());
             }
             let has_mail = || self.locals.iter().any(|it| segment.outbox(it.rank).available() > 0);
             if has_worked {
@@ -170,14 +164,14 @@ impl<'a> Relay<'a> {
         }
         let deadline = Instant::now() + 2 * FAILURE_GRACE;
         while self.workers[0].is_some()
-            || (self.heard_out + self.locals.len() < self.workers.len()
+            || (self.seen.heard_out + self.locals.len() < self.workers.len()
                 && Instant::now() < deadline)
         {
             self.check_attempt()?;
             self.serve_mesh()?;
             std::thread::sleep(CHECK_INTERVAL);
         }
-        let (rank, mut message) = self.failures.pop_first().expect("a rank has failed");
+        let (rank, mut message) = self.seen.failures.pop_first().expect("a rank has failed");
         let first = self.locals[0].process.as_ref().filter(|_| rank != 0);
         let lines = first.map(|it| it.streams.last_lines()).filter(|lines| !lines.is_empty());
         message.extend(lines.map(|lines| format!("\nThe last lines of rank 0 were:{lines}")));
@@ -193,7 +187,7 @@ impl<'a> Relay<'a> {
 
     /// Takes what the local ranks have for the relay. Returns whether there was anything.
     fn serve_ranks(&mut self, round: Round, checks_exits: bool) -> Result<bool, Failure> {
-        let (mut packets, mut has_worked) = (std::mem::take(&mut self.packets), false);
+        let (mut packets, mut has_worked) = (std::mem::take(&mut self.seen.packets), false);
         for index in 0..self.locals.len() {
             let Local { rank, process, has_failed } = &mut self.locals[index];
             let slot = self.segment.slot(*rank);
@@ -230,7 +224,7 @@ impl<'a> Relay<'a> {
                 }
             }
         }
-        self.packets = packets;
+        self.seen.packets = packets;
         Ok(has_worked)
     }
 
@@ -243,10 +237,10 @@ impl<'a> Relay<'a> {
             peers.send(worker, frame);
             frame.clear();
         }
-        let mut frames = std::mem::take(&mut self.frames);
+        let mut frames = std::mem::take(&mut self.seen.frames);
         peers.receive(&mut frames);
         frames.iter().try_for_each(|frame| packets::check(self.segment, frame, true))?;
-        let (mut backlogs, mut has_worked) = (std::mem::take(&mut self.backlogs), false);
+        let (mut backlogs, mut has_worked) = (std::mem::take(&mut self.seen.backlogs), false);
         backlogs.retain(|_, backlog| {
             while backlog.pop_front_if(|packet| self.deliver(packet)).is_some() {
                 has_worked = true;
@@ -260,7 +254,7 @@ impl<'a> Relay<'a> {
             }
         }
         frames.clear();
-        (self.backlogs, self.frames) = (backlogs, frames);
+        (self.seen.backlogs, self.seen.frames) = (backlogs, frames);
         Ok(has_worked)
     }
 
@@ -269,15 +263,15 @@ impl<'a> Relay<'a> {
         let header: Header = bytemuck::pod_read_unaligned(&packet[..Header::BYTES]);
         let (segment, Header { round, from, to, .. }) = (self.segment, header);
         if Report::of(&header) == Some(Report::Ready) {
-            self.heard_out += 1;
+            self.seen.heard_out += 1;
             return true;
         } else if let Some(report) = Report::of(&header) {
             if report == Report::Failed {
-                self.failed_at.get_or_insert_with(Instant::now);
-                self.failures
-                    .insert(from, String::from_utf8_lossy(&packet[Header::BYTES..]).into());
+                self.seen.failed_at.get_or_insert_with(Instant::now);
+                let why = String::from_utf8_lossy(&packet[Header::BYTES..]);
+                self.seen.failures.insert(from, why.into());
             }
-            self.reports.entry(round).or_default().push((from, report));
+            self.seen.reports.entry(round).or_default().push((from, report));
             segment.slot(from).set_stopped_in(round);
             self.locals.iter().for_each(|local| segment.slot(local.rank).bell.ring_for(from));
             return true;

@@ -77,13 +77,7 @@ pub fn comm_create(mpi: &mut Mpi, comm: Comm, group: Group, newcomm: Out<Comm>) 
 }
 
 /// The tag only tells the calls of different threads apart, and a rank has one thread.
-pub fn comm_create_group(
-    mpi: &mut Mpi,
-    comm: Comm,
-    group: Group,
-    _tag: i32,
-    newcomm: Out<Comm>,
-) -> Result {
+pub fn comm_create_group(mpi: &mut Mpi, (comm, group, _): ByGroup, newcomm: Out<Comm>) -> Result {
     let members = subgroup(mpi, comm, group)?;
     newcomm.set(match mpi.comms.get(comm)?.subset(members.clone()) {
         Some(parent) => derive_from(mpi, &parent, members, Topology::None)?,
@@ -103,18 +97,11 @@ pub fn comm_split(mpi: &mut Mpi, comm: Comm, color: i32, key: i32, newcomm: Out<
 }
 
 /// Ranks move between machines, so none can count on sharing memory with another.
-pub fn comm_split_type(
-    mpi: &mut Mpi,
-    comm: Comm,
-    split_type: i32,
-    key: i32,
-    _info: Info,
-    newcomm: Out<Comm>,
-) -> Result {
-    match split_type {
+pub fn comm_split_type(mpi: &mut Mpi, (comm, kind, key, _): ByType, newcomm: Out<Comm>) -> Result {
+    match kind {
         COMM_TYPE_SHARED => comm_split(mpi, comm, mpi.world_rank as i32, key, newcomm),
         UNDEFINED => comm_split(mpi, comm, UNDEFINED, key, newcomm),
-        _ => Err(format!("there is no split type {split_type}")),
+        _ => Err(format!("there is no split type {kind}")),
     }
 }
 

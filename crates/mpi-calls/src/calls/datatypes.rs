@@ -40,26 +40,16 @@ pub fn type_hvector(mpi: &mut Mpi, blocks: Blocks, stride: OldAint, types: Deriv
     type_create_hvector(mpi, blocks, stride.0, types)
 }
 
-pub fn type_indexed(
-    mpi: &mut Mpi,
-    (count, lengths): Lengths,
-    array_of_displacements: Array<i32>,
-    (oldtype, newtype): Derived,
-) -> Result {
-    let extent = mpi.datatypes.get(oldtype)?.extent;
-    add_blocks(mpi, count, newtype, |it| {
-        (array_of_displacements.get(it) as Aint * extent, lengths.get(it), oldtype)
+pub fn type_indexed(mpi: &mut Mpi, (count, lengths, starts): Indexed, types: Derived) -> Result {
+    let extent = mpi.datatypes.get(types.0)?.extent;
+    add_blocks(mpi, count, types.1, |it| {
+        (starts.get(it) as Aint * extent, lengths.get(it), types.0)
     })
 }
 
-pub fn type_create_indexed_block(
-    mpi: &mut Mpi,
-    (count, length): Blocks,
-    array_of_displacements: Array<i32>,
-    (old, newtype): Derived,
-) -> Result {
-    let (starts, extent) = (array_of_displacements, mpi.datatypes.get(old)?.extent);
-    add_blocks(mpi, count, newtype, |it| (starts.get(it) as Aint * extent, length, old))
+pub fn type_create_indexed_block(mpi: &mut Mpi, blocks: EvenBlocks, types: Derived) -> Result {
+    let ((count, length, starts), extent) = (blocks, mpi.datatypes.get(types.0)?.extent);
+    add_blocks(mpi, count, types.1, |it| (starts.get(it) as Aint * extent, length, types.0))
 }
 
 pub fn type_match_size(_: &mut Mpi, typeclass: i32, size: i32, datatype: Out<Datatype>) -> Result {
@@ -73,16 +63,9 @@ pub fn type_match_size(_: &mut Mpi, typeclass: i32, size: i32, datatype: Out<Dat
     index.map(|it| datatype.set(Datatype::new(it + 1))).ok_or(format!("there is no MPI_{name}"))
 }
 
-pub fn type_create_struct(
-    mpi: &mut Mpi,
-    (count, lengths): Lengths,
-    array_of_displacements: Array<Aint>,
-    array_of_types: Array<Datatype>,
-    newtype: Out<Datatype>,
-) -> Result {
-    add_blocks(mpi, count, newtype, |it| {
-        (array_of_displacements.get(it), lengths.get(it), array_of_types.get(it))
-    })
+pub fn type_create_struct(mpi: &mut Mpi, fields: Fields, newtype: Out<Datatype>) -> Result {
+    let (count, lengths, starts, types) = fields;
+    add_blocks(mpi, count, newtype, |it| (starts.get(it), lengths.get(it), types.get(it)))
 }
 
 pub fn type_create_subarray(mpi: &mut Mpi, part: Subarray, types: Derived) -> Result {

@@ -5,7 +5,7 @@ use crate::state::Phase;
 
 const TICK_SECONDS: f64 = 1e-6;
 
-pub fn init(mpi: &mut Mpi, _argc: OnlyInC, _argv: OnlyInC) -> Result {
+pub fn init(mpi: &mut Mpi, _words: Words) -> Result {
     ensure!(mpi.phase == Phase::New, "MPI has been initialized before");
     mpi.phase = Phase::Running;
     Ok(())
@@ -13,17 +13,11 @@ pub fn init(mpi: &mut Mpi, _argc: OnlyInC, _argv: OnlyInC) -> Result {
 
 /// A rank cannot start a thread. OpenMP needs none, since its teams are limited to one, so only a
 /// program that has OpenMP is given `MPI_THREAD_FUNNELED`.
-pub fn init_thread(
-    mpi: &mut Mpi,
-    argc: OnlyInC,
-    argv: OnlyInC,
-    required: i32,
-    provided: Out<i32>,
-) -> Result {
+pub fn init_thread(mpi: &mut Mpi, words: Words, required: i32, provided: Out<i32>) -> Result {
     let most = if crate::entry::has_openmp() { THREAD_FUNNELED } else { THREAD_SINGLE };
     mpi.thread_level = required.min(most);
     provided.set(mpi.thread_level);
-    init(mpi, argc, argv)
+    init(mpi, words)
 }
 
 pub fn query_thread(mpi: &mut Mpi, provided: Out<i32>) -> Result {

@@ -21,12 +21,7 @@ fn complete(mpi: &mut Mpi, fh: File, size: usize, status: Out<Status>) -> Result
     synchronize(mpi, &comm)
 }
 
-pub fn file_open(
-    mpi: &mut Mpi,
-    comm: Comm,
-    (filename, amode, _): Opening,
-    fh: Out<File>,
-) -> Result {
+pub fn file_open(mpi: &mut Mpi, (comm, filename, amode, _): Opening, fh: Out<File>) -> Result {
     let options = MODE_CREATE | MODE_EXCL | MODE_APPEND | MODE_DELETE_ON_CLOSE | MODE_UNIQUE_OPEN;
     let (access, has) = (amode & !options, |flag| amode & flag != 0);
     ensure!(!has(MODE_SEQUENTIAL), "Stencil has none of the calls that MPI_MODE_SEQUENTIAL allows");

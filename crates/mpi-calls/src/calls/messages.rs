@@ -73,19 +73,10 @@ pub fn irecv(mpi: &mut Mpi, data: Received, source: Source, request: Out<Request
     receiving(mpi, data, source)?.start(&mut mpi.matcher)?.defer(mpi, request)
 }
 
-pub fn sendrecv(
-    mpi: &mut Mpi,
-    sent: SendBuf,
-    dest: i32,
-    sendtag: i32,
-    received: RecvBuf,
-    source: i32,
-    recvtag: i32,
-    comm: Comm,
-    status: Out<Status>,
-) -> Result {
-    send(mpi, sent, (dest, sendtag, comm))?;
-    recv(mpi, received, (source, recvtag, comm), status)
+pub fn sendrecv(mpi: &mut Mpi, sent: SendHalf, received: RecvHalf, status: Out<Status>) -> Result {
+    let (buffer, count, datatype, source, tag, comm) = received;
+    send(mpi, (sent.0, sent.1, sent.2), (sent.3, sent.4, comm))?;
+    recv(mpi, (buffer, count, datatype), (source, tag, comm), status)
 }
 
 pub fn probe(mpi: &mut Mpi, (source, tag, comm): Source, status: Out<Status>) -> Result {

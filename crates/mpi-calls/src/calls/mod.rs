@@ -4,7 +4,7 @@
 //! pass them by keyword. Their types are those of [`arguments`](crate::arguments) and
 //! [`handles`](crate::handles). Parameters that often go together are one tuple, which is declared in `prelude` with their names.
 //! A comment says only what Stencil adds to the standard's definition.
-#![allow(missing_docs, clippy::too_many_arguments)]
+#![allow(missing_docs)]
 
 pub mod collectives;
 pub mod communicators;

@@ -31,6 +31,14 @@ tuples! {
     /// The other end of a message.
     Dest { dest: i32, tag: i32, comm: Comm }
     Source { source: i32, tag: i32, comm: Comm }
+    /// Both halves of `MPI_Sendrecv`.
+    SendHalf { sendbuf: Choice, sendcount: i32, sendtype: Datatype, dest: i32, sendtag: i32 }
+    RecvHalf { recvbuf: OutChoice, recvcount: i32, recvtype: Datatype, source: i32, recvtag: i32, comm: Comm }
+    /// A communicator, and how a call selects the members of a new one.
+    ByGroup { comm: Comm, group: Group, tag: i32 }
+    ByType { comm: Comm, split_type: i32, key: i32, info: Info }
+    /// The program's arguments, which only C passes.
+    Words { argc: OnlyInC, argv: OnlyInC }
     /// The root of a collective, and its communicator.
     Root { root: i32, comm: Comm }
     /// A group, a count, and so many of its ranks, or ranges of them.
@@ -44,12 +52,16 @@ tuples! {
     /// The same, in `MPI_Waitsome`, and the count and the indexes of those that it completes.
     Awaited { incount: i32, array_of_requests: OutArray<Request> }
     Completed { outcount: Out<i32>, array_of_indices: OutIndexes, array_of_statuses: OutArray<Status> }
+    /// Whether all requests are complete, and their statuses.
+    Tested { flag: Out<Flag>, array_of_statuses: OutArray<Status> }
     /// A rank's neighbours in a graph.
     Sources { indegree: i32, sources: Array<i32>, sourceweights: Array<i32> }
     Destinations { outdegree: i32, destinations: Array<i32>, destweights: Array<i32> }
     /// The axes of a grid, as a call reads them and as one writes them.
     Axes { ndims: i32, dims: Array<i32>, periods: Array<Flag>, reorder: Flag }
     OutAxes { maxdims: i32, dims: OutArray<i32>, periods: OutArray<Flag> }
+    /// The room for a rank's place in a grid.
+    Place { maxdims: i32, coords: OutArray<i32> }
     /// An array's axes, and a box within it.
     Subarray { ndims: i32, array_of_sizes: Array<i32>, array_of_subsizes: Array<i32>, array_of_starts: Array<i32>, order: i32 }
     /// A step along an axis, and the ranks at that distance on both sides.
@@ -58,12 +70,15 @@ tuples! {
     Bounds { oldtype: Datatype, lb: Aint, extent: Aint }
     OutBounds { lb: Out<Aint>, extent: Out<Aint> }
     /// A file, and how to open it.
-    Opening { filename: Text, amode: i32, info: Info }
+    Opening { comm: Comm, filename: Text, amode: i32, info: Info }
     /// The part of a file that a rank sees.
     View { disp: Offset, etype: Datatype, filetype: Datatype, datarep: Text }
     /// A datatype, and one that is made from it.
     Derived { oldtype: Datatype, newtype: Out<Datatype> }
     /// How many blocks a datatype has, and the length of all or of each.
     Blocks { count: i32, blocklength: i32 }
-    Lengths { count: i32, array_of_blocklengths: Array<i32> }
+    /// The same, with where each block begins, and perhaps its datatype.
+    EvenBlocks { count: i32, blocklength: i32, array_of_displacements: Array<i32> }
+    Indexed { count: i32, array_of_blocklengths: Array<i32>, array_of_displacements: Array<i32> }
+    Fields { count: i32, array_of_blocklengths: Array<i32>, array_of_displacements: Array<Aint>, array_of_types: Array<Datatype> }
 }

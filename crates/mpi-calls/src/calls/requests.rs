@@ -82,12 +82,8 @@ pub fn wait(mpi: &mut Mpi, request: Out<Request>, status: Out<Status>) -> Result
     Ok(())
 }
 
-pub fn waitall(
-    mpi: &mut Mpi,
-    (count, all): Requests,
-    array_of_statuses: OutArray<Status>,
-) -> Result {
-    (0..natural(count)?).try_for_each(|it| wait(mpi, all.at(it), array_of_statuses.at(it)))
+pub fn waitall(mpi: &mut Mpi, all: Requests, array_of_statuses: OutArray<Status>) -> Result {
+    (0..natural(all.0)?).try_for_each(|it| wait(mpi, all.1.at(it), array_of_statuses.at(it)))
 }
 
 /// Takes the first request that is known to be complete, after a standstill if none is.
@@ -112,14 +108,7 @@ pub fn test(mpi: &mut Mpi, request: Out<Request>, flag: Out<Flag>, status: Out<S
     if poll_all(mpi, &[request.get()], flag)? { wait(mpi, request, status) } else { Ok(()) }
 }
 
-pub fn testall(
-    mpi: &mut Mpi,
-    (count, all): Requests,
-    flag: Out<Flag>,
-    array_of_statuses: OutArray<Status>,
-) -> Result {
-    match poll_all(mpi, &all.read(count)?, flag)? {
-        true => waitall(mpi, (count, all), array_of_statuses),
-        false => Ok(()),
-    }
+pub fn testall(mpi: &mut Mpi, (count, all): Requests, (flag, statuses): Tested) -> Result {
+    let is_done = poll_all(mpi, &all.read(count)?, flag)?;
+    if is_done { waitall(mpi, (count, all), statuses) } else { Ok(()) }
 }

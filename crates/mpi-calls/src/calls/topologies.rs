@@ -8,24 +8,15 @@ pub fn cart_create(mpi: &mut Mpi, comm_old: Comm, axes: Axes, comm_cart: Out<Com
     let (ndims, dims, periods, _reorder) = axes;
     let (all, lengths) = (&mpi.comms.get(comm_old)?.members, dims.read(ndims)?);
     let size = lengths.iter().fold(1_usize, |size, &it| size.saturating_mul(it as usize));
-    ensure!(
-        (1..=all.len()).contains(&size),
-        "{} ranks cannot fill a grid of {lengths:?}",
-        all.len()
-    );
+    let ranks = all.len();
+    ensure!((1..=ranks).contains(&size), "{ranks} ranks cannot fill a grid of {lengths:?}");
     let axes = lengths.into_iter().zip(periods.read(ndims)?);
     let grid =
         Grid(axes.map(|(length, period)| Axis { length, is_periodic: period != 0 }).collect());
     derive(mpi, comm_old, all[..size].into(), Topology::Cartesian(grid), comm_cart)
 }
 
-pub fn cart_coords(
-    mpi: &mut Mpi,
-    comm: Comm,
-    rank: i32,
-    maxdims: i32,
-    coords: OutArray<i32>,
-) -> Result {
+pub fn cart_coords(mpi: &mut Mpi, comm: Comm, rank: i32, (maxdims, coords): Place) -> Result {
     let comm = mpi.comms.get(comm)?;
     comm.check_rank(rank)?;
     coords.write(comm.grid()?.coordinates(rank).into_iter().take(natural(maxdims)?));
@@ -35,10 +26,8 @@ pub fn cart_coords(
 pub fn cart_rank(mpi: &mut Mpi, comm: Comm, coords: Array<i32>, rank: Out<i32>) -> Result {
     let grid = mpi.comms.get(comm)?.grid()?;
     let coordinates = coords.read(grid.0.len() as i32)?;
-    rank.set(
-        grid.rank(&coordinates).ok_or_else(|| format!("{coordinates:?} is outside the grid"))?,
-    );
-    Ok(())
+    let found = grid.rank(&coordinates).map(|it| rank.set(it));
+    found.ok_or_else(|| format!("{coordinates:?} is outside the grid"))
 }
 
 pub fn cart_get(mpi: &mut Mpi, comm: Comm, axes: OutAxes, coords: OutArray<i32>) -> Result {
@@ -46,7 +35,7 @@ pub fn cart_get(mpi: &mut Mpi, comm: Comm, axes: OutAxes, coords: OutArray<i32>)
     let axes = own.grid()?.0.iter().take(natural(maxdims)?);
     dims.write(axes.clone().map(|it| it.length));
     periods.write(axes.map(|it| it.is_periodic.into()));
-    cart_coords(mpi, comm, own.rank as i32, maxdims, coords)
+    cart_coords(mpi, comm, own.rank as i32, (maxdims, coords))
 }
 
 pub fn cart_shift(mpi: &mut Mpi, comm: Comm, shift: Shift) -> Result {

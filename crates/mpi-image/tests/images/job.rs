@@ -39,7 +39,7 @@ fn obedient() {
         let here = Path::new(".");
         let (mut outcome, mut kept) = (Ok(()), Ok(()));
         match words[0] {
-            "prepare" => kept = files::prepare(here, number(1), number(2)),
+            "prepare" => kept = files::enter(here, number(1), number(2), |_| Ok(())).map(drop),
             "roll_back" => kept = files::roll_back(here, number(1), number(2), number(3)),
             "descent" => kept = files::check_descent(here, number(1), number(2), number(3)),
             "export" => {
