@@ -22,7 +22,6 @@ use crate::arguments::Status;
 use crate::constants::ANY_TAG;
 use crate::layout::Buffer;
 use crate::operator_scope::forbid_messages;
-use crate::trees::RootDuty;
 
 /// The context of receipts.
 const RECEIPTS: u64 = u64::MAX;
@@ -139,8 +138,6 @@ pub(crate) struct Matcher {
     messages: VecDeque<Message>,
     /// Unmatched receives, in the order of posting.
     receives: VecDeque<Rc<Receive>>,
-    /// Each is tried at every standstill, until it is done.
-    pub duties: Vec<RootDuty>,
 }
 
 impl Matcher {
@@ -224,7 +221,7 @@ impl Matcher {
         while position < self.receives.len() {
             position += usize::from(!self.try_match(position)?);
         }
-        std::mem::take(&mut self.duties).into_iter().try_for_each(|it| it.attempt(self))
+        Ok(())
     }
 
     /// Blocks until more is known. Returns whether a message for the pattern came and is unmatched.

@@ -7,7 +7,7 @@
 use std::rc::Rc;
 
 use crate::Result;
-use crate::communicator::{Communicator, Members};
+use crate::communicator::Communicator;
 use crate::layout::Buffer;
 use crate::matching::{Envelope, Matcher, Pattern, Receive};
 use crate::reduction::Reduction;
@@ -112,20 +112,6 @@ impl<'a> Collective<'a> {
         Ok(())
     }
 
-    /// Begins a reduction that the first rank finishes at a standstill, which it meets whatever it is
-    /// doing by then. The others' receive has no source, so that waiting for it asks for standstills.
-    pub fn reduce_at_root(mut self, reduction: Reduction, result: Buffer) -> Result<Rc<Receive>> {
-        self.send(0, &reduction.input.pack());
-        if self.comm.rank == 0 {
-            let receives =
-                (0..self.comm.size()).map(|it| self.post(it, None)).collect::<Result<_>>()?;
-            let values = Exchange { receives, reduction: Some((reduction, result.clone())) };
-            self.matcher.duties.push(RootDuty(values, self.comm.members.clone(), self.envelope));
-        }
-        let Envelope { context, tag, .. } = self.envelope;
-        self.matcher.post(Pattern { context, tag, stream: None }, Some(result))
-    }
-
     /// Sends each part straight to its rank, before any buffer is written. Nothing is forwarded,
     /// so a non-blocking call completes whatever the other ranks do after they have begun it.
     pub fn exchange(
@@ -136,23 +122,6 @@ impl<'a> Collective<'a> {
         sends.into_iter().for_each(|(to, buffer)| self.send(to, &buffer.pack()));
         let receives = receives.into_iter().map(|(from, buffer)| self.post(from, buffer.into()));
         Ok(Exchange { receives: receives.collect::<Result<_>>()?, reduction: None })
-    }
-}
-
-/// The values that a root must combine, and the ranks and the envelope for the result.
-pub(crate) struct RootDuty(Exchange, Members, Envelope);
-
-impl RootDuty {
-    /// Sends the result if all values have come, and else stays among the matcher's duties.
-    pub fn attempt(self, matcher: &mut Matcher) -> Result {
-        let Some((_, result)) = self.0.reduction.as_ref().filter(|_| self.0.is_done()) else {
-            matcher.duties.push(self);
-            return Ok(());
-        };
-        let (result, Self(values, members, envelope)) = (result.clone(), self);
-        values.wait(matcher)?;
-        members.iter().for_each(|&to| matcher.send(to, envelope, &result.pack()));
-        Ok(())
     }
 }
 

@@ -8,9 +8,6 @@ use crate::operator_scope::within_operator;
 use crate::pending::Pending;
 use crate::reduction::{Combiner, OperatorScope, Reduction};
 
-/// Above this, the square of the ranks in messages costs more than two standstills (`journal/mpi-scale.md`).
-const ALL_TO_ALL_RANKS_MAX: usize = 64;
-
 fn reduction(mpi: &Mpi, (sendbuf, recvbuf, count, datatype, op): Operands) -> Result<Reduction> {
     let input =
         mpi.buffer((if sendbuf.is_in_place() { recvbuf } else { sendbuf }, count, datatype))?;
@@ -51,14 +48,10 @@ pub fn scan(mpi: &mut Mpi, operands: Operands, comm: Comm) -> Result {
     Ok(())
 }
 
-/// In a small communicator, each rank sends its value to every rank.
+/// Each rank sends its value to every rank, so the messages grow as the square of the ranks.
 pub fn iallreduce(mpi: &mut Mpi, operands: Operands, comm: Comm, request: Out<Request>) -> Result {
     let reduction = reduction(mpi, operands)?;
     let (result, ranks) = (output(mpi, operands)?, 0..mpi.comms.get(comm)?.size());
-    if ranks.len() > ALL_TO_ALL_RANKS_MAX {
-        return Pending::Receive(mpi.collective(comm)?.reduce_at_root(reduction, result)?)
-            .defer(mpi, request);
-    }
     let sends = ranks.clone().map(|to| (to, reduction.input.clone()));
     let exchange = mpi.collective(comm)?.exchange(sends, ranks.map(|from| (from, None)))?;
     Pending::Collective(exchange.reduced(reduction, result)).defer(mpi, request)
