@@ -41,7 +41,7 @@ board, the queues and the probes. Instead the first task of the launch on each w
 The engine gained only *residents*: a partition may own a live object that stands for a field. A checkpoint or a departure first runs a task that saves it,
 and a rollback drops it, which kills the process. A resident reports its own time and size, for the balancer.
 
-Workers learn where ranks are from a complete graph that placement ignores. That costs the controllers a link for each pair, and sets the limit of 1,024 ranks.
+Workers learn where ranks are from a complete graph that placement ignores. That costs the controllers a link for each pair, and set a limit of 1,024 ranks, until [a star](mpi-scale.md) replaced it.
 
 ## Wrong guesses
 
