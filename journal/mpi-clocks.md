@@ -32,6 +32,6 @@ earlier commits linked still run and resume. A new program refuses an earlier wo
 
 ## What is left
 
-- `times`, and a clock that is read by a direct system call or from the processor's counter, are not recorded.
+- `times`, `ftime`, `timespec_get`, and a clock that is read by a direct system call or from the processor's counter, are not recorded.
 - A replay on another machine gives the first machine's monotonic times. A program that sleeps until such a time with `TIMER_ABSTIME` would sleep for the wrong length. None of the models does.
 - After `stencil recover` from an older log, ranks may meet records of the iterations that the log has forgotten. Their timers are then false for that stretch.

@@ -3,7 +3,6 @@
 import os
 import signal
 import time
-from contextlib import suppress
 
 from mpi_lab import build, build_loop, running
 from support import run, wait_for
@@ -64,23 +63,20 @@ def test_replays_from_the_start_repeat_every_reading_wherever_the_ranks_are(own_
         assert_logs_agree(job, job.end(), ranks=5)
 
 
-def store_of(folder):
-    """The job's hidden folder, which is the one that has a note about its first log."""
-    for store in (it for outer in folder.parents for it in outer.glob(".stencil-ranks-*")):
-        with suppress(OSError):
-            if any(os.readlink(it).endswith(f"{folder}/log.0") for it in store.glob("*/name-*")):
-                return store
-    return None
+def records_of(export):
+    """The folders of records in the job's hidden folder, whose id is in the export's name."""
+    pattern = f".stencil-ranks-{next(export.glob('export-*')).name.split('-')[2]}/clocks-*"
+    return [it for outer in export.parents for it in outer.glob(pattern)]
 
 
 def test_old_records_are_dropped_and_a_resume_needs_none(own_cluster, tmp_path):
     build_loop(tmp_path, CLOCKS, each="read_clocks()")
     with running(own_cluster, tmp_path) as job:
         job.roll_back()
-        export, store = job.export(), wait_for(lambda: store_of(tmp_path))
+        export = job.export()
         job.save()
         job.cancel()
-        first = [*store.glob("clocks-*")]
+        first = records_of(export)
     with running(own_cluster, tmp_path, "--resume-from", export) as job:
         job.roll_back()
         wait_for(lambda: not any(it.exists() for it in first))
