@@ -21,7 +21,6 @@ use crate::Result;
 use crate::arguments::Status;
 use crate::constants::ANY_TAG;
 use crate::layout::Buffer;
-use crate::operator_scope::forbid_messages;
 
 /// The context of receipts.
 const RECEIPTS: u64 = u64::MAX;
@@ -133,6 +132,7 @@ impl Receive {
 
 #[derive(Default)]
 pub(crate) struct Matcher {
+    is_for_operator: bool,
     lamport_clock: u64,
     /// Unmatched messages. Those of one sender are in order, and the settled ones come first.
     messages: VecDeque<Message>,
@@ -141,6 +141,17 @@ pub(crate) struct Matcher {
 }
 
 impl Matcher {
+    /// The standard lets an operator make any call that does not communicate.
+    pub fn for_operator() -> Self {
+        Self { is_for_operator: true, ..Self::default() }
+    }
+
+    fn check_may_communicate(&self) {
+        if self.is_for_operator {
+            rank::refuse("the function of an MPI_Op cannot send or receive")
+        }
+    }
+
     pub fn send(&mut self, to: u32, envelope: Envelope, data: &[u8]) {
         self.write((to, envelope), data, false);
     }
@@ -155,7 +166,7 @@ impl Matcher {
         self.lamport_clock += 1;
         let (lamport_clock, size) = (self.lamport_clock, data.len());
         let header = Header { stream, envelope, lamport_clock, wants_receipt, size };
-        forbid_messages();
+        self.check_may_communicate();
         rank::send(stream, &[header.encode().as_flattened(), data]);
         header
     }
@@ -203,7 +214,7 @@ impl Matcher {
 
     /// Waits for a standstill, and matches all that had been sent by then.
     pub fn settle(&mut self, is_polling: bool) -> Result {
-        forbid_messages();
+        self.check_may_communicate();
         self.on_standstill(rank::settle(is_polling))
     }
 
@@ -259,7 +270,7 @@ impl Matcher {
     /// Returns `None` if a standstill came instead.
     fn read(&mut self, stream: u32) -> Result<Option<Header>> {
         let mut bytes = HeaderBytes::default();
-        forbid_messages();
+        self.check_may_communicate();
         if let Err(unread) = rank::recv(stream, bytes.as_flattened_mut()) {
             return self.on_standstill(unread).map(|()| None);
         }

@@ -21,10 +21,3 @@ pub(crate) fn within_operator<T>(inner: Option<Rc<RefCell<Mpi>>>, run: impl FnOn
 pub(crate) fn current() -> Option<Rc<RefCell<Mpi>>> {
     INNER.with(|it| it.borrow().clone())
 }
-
-/// The standard lets an operator make any call that does not communicate.
-pub(crate) fn forbid_messages() {
-    if current().is_some() {
-        stencil_mpi_rank::refuse("the function of an MPI_Op cannot send or receive")
-    }
-}

@@ -68,7 +68,7 @@ impl Mpi {
     /// The same objects, for the calls that a program's operator makes in the middle of another.
     pub(crate) fn for_operator(&self) -> Self {
         Self {
-            matcher: Matcher::default(),
+            matcher: Matcher::for_operator(),
             comms: self.comms.clone(),
             groups: self.groups.clone(),
             datatypes: self.datatypes.clone(),
