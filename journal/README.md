@@ -192,6 +192,8 @@ These replace much of what the entries above say about capture, machines and fil
 - [mpi-ranks.md](mpi-ranks.md): an iteration ends at a deterministic cut, by logical time.
 - [mpi-clocks.md](mpi-clocks.md): ranks read true clocks, and workers record the readings for replays.
 - [mpi-shell.md](mpi-shell.md): a rank traces its shell commands, and makes their changes to files itself.
+- [mpi-models.md](mpi-models.md): NEMO, FESOM2, CICE, AMG and HPCG against Open MPI, and where the time between workers goes.
+- [mpi-scale.md](mpi-scale.md): a star and a directory lift the limit of 1,024 ranks; `MPI_Iallreduce` through one root.
 - [mpi-resume-checks.md](mpi-resume-checks.md): an MPI resume checks everything before it changes anything.
 
 ## Operating
