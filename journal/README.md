@@ -231,6 +231,7 @@ These replace much of what the entries above say about capture, machines and fil
 - [sick-machines-on-one-host.md](sick-machines-on-one-host.md): stand-ins for shared machines, and how near they come.
 - [main-job-on-machines.md](main-job-on-machines.md): the headline, the full-size job, the ocean and the ring on separate machines.
 - [three-terabytes.md](three-terabytes.md): what is unknown about 3 TB on 1,200 workers, and what a run would cost.
+- [short-tasks.md](short-tasks.md): a trace of every short task: a race between idle cores, a repeated exchange and the driver's turns; why no static schedule was built.
 - [small-ocean.md](small-ocean.md): why the one-degree ocean is slower than MPI, and five rules for idle cores that did not clearly help.
 - [last-sweeps.md](last-sweeps.md): 28,000 new seeds, and the repros of earlier bugs.
 - [final-figures.md](final-figures.md): 762cee53 in turn with 2c8e4fa, 80b0278 and e474ca15, on one host.

@@ -85,6 +85,20 @@ Efficiency, with the old rules for idle cores and the new. The first two rows ar
 
 The last row was a surprise. The theft that we had removed was also how a partition left a CPU that another program was using. So a core keeps its tasks only for 20 ms after a short one, which runs at home in any case. A job of only long tasks is scheduled as before.
 
+## Results
+
+Three turns on one host, with each version's default guard of inputs. Commit a3ad64ef has all of the above, and [sealed inputs](sealed-inputs.md), which account for much of the gain.
+It also had a quicker hash, which was later withdrawn. With the present one, the two C cases [took about a quarter longer](sealed-inputs.md#the-finished-design).
+
+| | MPI, tuned for the ocean | 82057b98 | a3ad64ef | Over MPI | Target |
+|---|---|---|---|---|---|
+| 1°, 200 steps | 6.6, 7.1, 6.0 | 17.9, 17.0, 17.6 | 14.5, 10.8, 10.8 | 2.20, 1.52, 1.81 | 1.2: **missed** |
+| 1/2°, 50 steps | 24.1, 23.2, 22.8 | 59.3, 57.1, 58.9 | 40.9, 35.3, 36.1 | 1.69, 1.52, 1.58 | 1.0: **missed** |
+| `0.1ms` | .158, .138, .145 | .399, .424, .394 | .243, .233, .229 | 1.54, 1.69, 1.58 | 1.3: **missed** |
+| `solver` | .167, .163, .163 | .470, .429, .473 | .299, .290, .294 | 1.79, 1.78, 1.80 | 1.2: **missed** |
+
+In the ocean's first turn, the host's CPUs waited five times as long for real ones as in the others. `solver` gained nothing clear from the changes here: unguarded, it took .251 and .287 without the rules for idle cores, and .259 and .273 with them.
+
 ## What stands in the way
 
 **One degree.** With 32 tiles, the kernels of the slowest tile take 6.2 ms, which is 0.9 of MPI's step. A target of 1.2 leaves 2 ms for all else. By the trace's medians, that tile also spends about:
