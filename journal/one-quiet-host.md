@@ -29,7 +29,7 @@ Commit 80b0278 did not read its copies back, which halves a save's traffic to th
 | ...charged to `control`, % | 5.4, 3.5, 7.0 | 2.3, 3.3, 0.7 |
 | ...the first save, s | 31, 24, 32 | 26, 35, 16 |
 
-Other tenants held up the host in the third pair of 3,700 steps. The changes were not timed apart.
+Other tenants held up the host in the third pair of 3,700 steps. The changes were not timed apart. The row with a cap of 30 s, in which [pieces seemed slower](saves-in-pieces.md#on-one-host), was not timed again.
 
 ## What stands in the way of 0.95
 
@@ -52,5 +52,5 @@ We ran that row on 12 stand-in machines, one of which had 48% of its CPU stolen.
 | Charged to saves and moves, % | 18, 10 | 13, 17 | 5, 11 |
 | What it did about the sick machine | One patch, within 2 s | Four patches in 18 s; or nothing | Emptied it after 4 s |
 
-**So the difference is in the steps, and we infer that it is the balancer's.** The older one took a machine's speed from its first second, and relieved it at once. The later one waited for proof.
+**So the difference is in the steps, and we infer that it is the balancer's.** On 29 calm real machines the two old commits were later level, at 0.50 to 0.54. The older one took a machine's speed from its first second, and relieved it at once. The later one waited for proof.
 Today's saves run beside such a job, and cost it least. The schedule tries a pause once a save takes about a third of the pace. A faster row therefore needs a better choice of machines, and no other schedule.

@@ -33,6 +33,12 @@ So the protocol cost nothing, and links set the time. But links idle during the 
 **Checks.** Random exchanges between workers read ahead at any moment, with stale copies and failed reads. In the simulator, a balanced job reads ahead in a pause, and then loses its leader, a holder, the reader or another worker.
 It has not run on separate machines.
 
+## A measurement
+
+This is **emulated:** one run on 16 stand-in machines, on a crowded host, with tiles of 3.8 MB and the reference's digest. One pause moved 39 tiles, and the fullest new owner took 13.
+Reading began 4.7 s before the save of 8.9 s was acknowledged, and the move ended **0.63 s** after that. The balancer had priced it at 2.1 s, and [earlier moves](moves-by-reference.md#measurements) in which a worker took 11 tiles needed 1.5 to 1.9 s.
+The run's other six saves took 8.4 to 15 s, so any delay of this one was within their spread. No run without reading ahead made the same patch, so the gain is inferred.
+
 ## What is left
 
 - Reads share links with the pieces that are still on their way, so the save itself can end later.
