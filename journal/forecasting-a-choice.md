@@ -6,7 +6,7 @@
 
 | What was seen | The cause |
 |---|---|
-| Every run started again after about four committed steps, for a "slow machine" | Some machines needed four times the mean for their first steps, and were not slow after the restart. We take that for page faults in memory that the host had never handed out |
+| Every run started again after four to eight committed steps, for a "slow machine" | Some machines needed four times the mean for their first steps, and were not slow after the restart. We take that for page faults in memory that the host had never handed out |
 | One run started again five times in 21 s | The limit on restarts covered only placements afresh. A plan that refined could start the job again without limit, on 2 to 5 s of evidence |
 | That run gave work back to all its sick machines | The first choice to be judged was meant to lower the hazard. But the estimates drifted up, from 0.20 to 0.28, while the wait fell from 36 ms to 21. Least squares read that as "sickness is free", and nothing was learnt until the next choice |
 | Ten and eleven of 29 machines were left, and calm steps then took 50 ms | The forecast added load and wait. It saw waits of 20 to 30 ms where the step was almost all load |
@@ -60,14 +60,14 @@ The balancer's model gained cold starts, the loss of a worker, a lag of four ste
 | `main+tight`, with memory for 25 partitions, 100, 4, for 3,000 steps | 0.193 | 0.211 | 64.3 | 62.0 |
 
 One seed's goodput jumps by 0.03 with its number of saves, so the steps say more. The last row predates the last changes.
-**At 250 workers the model shows no gain,** and it is kinder than real machines, which took 182 ms a step with no choice. In it, a choice was renewed in about one run of three.
+**At 250 workers the model shows no gain,** and it is kinder than real machines, which took 182 ms a step with no choice. In it, a choice was renewed in one run of four.
 
 The changes were not all measured by themselves. These were, on `main` with 29 workers and 12 or 16 seeds, at different stages of the work.
 
 | Variant | Effect | Kept |
 |---|---|---|
 | The new forecast and the first form of the put-off restart | Goodput 0.233 to 0.241 | Yes |
-| A second restart must pay within one minute, not two; and the plain plan no longer beats a choice | 0.234 to 0.241, and 1.0 restarts in place of 1.7 | Yes |
+| A second restart must pay within one minute, not two; and a plain plan is judged from the same baseline as a choice | 0.234 to 0.241, and 1.0 restarts in place of 1.6 | The first. A choice that pays now simply comes first |
 | Waiting 10 s before the restart | 0.241 to 0.227, since a restart was then often refused | No |
 | Taking stolen time out of the partitions' costs | Step 54.6 to 54.1, and on a calm day 44.5 to 44.7 | No |
 | Also giving sick machines less than their speed | 0.241 to 0.234 | No |
@@ -87,8 +87,9 @@ Once only ranks with memory were offered partitions, all four seeds left 110 mac
 
 ## On real machines
 
-One run on 29 workers, on a calm day, gave a goodput of 0.367. It started again once, at 2.2 s, for its hot regions, and left no machine. The busiest load was then 23.3 ms against a mean of about 23, and a step took 33.
+One run on 29 workers, on a calm day, gave a goodput of 0.367. It started again once, at 2.2 s, for its hot regions, and left no machine. The busiest load was then 23.3 ms, which no plan could lower, and a step took 33.
 That run says nothing of the choice itself, except that it made none in vain.
+On 50 machines of two cores and 8 GiB, the job started again once, at 14.6 s, by cost and without five machines. Its step fell from 62 ms to 44. The forecast gain was 45%, and the real one 30%.
 
 ## What is left
 
