@@ -35,6 +35,7 @@ An entry describes the code as it was then, so it may name files that have since
 
 - [client.md](client.md): a statement stream that never depends on timing; dial every controller but ask one; reading a lagged reduction costs messages, not time.
 - [leader-at-scale.md](leader-at-scale.md): a rig of 12,000 machines, and what it found in greetings, rollbacks, heartbeats and ghost zones.
+- [trimming.md](trimming.md): making room under the limit on lines, and what looks removable but is not.
 - [grants-down-a-tree.md](grants-down-a-tree.md): a large job's grants go down the reduction tree, and its reports come up it, as a fast path only.
 - [grants.md](grants.md): grants are sized by count and run ahead by time; what the controller costs at 1,200 and 12,000 workers.
 - [control-flow.md](control-flow.md): branches and breaks on the workers from one forward jump; what may be skipped counts for nothing afterwards; histories as registers.
@@ -86,7 +87,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [lost-work-cap.md](lost-work-cap.md): the cap is kept by holding back commits, which the late checkpoint then makes.
 - [drained-copies.md](drained-copies.md): copies on machines that are being drained do not count towards a save.
 - [falling-back.md](falling-back.md): when a job whose provisional checkpoint is lost can go back to the saved one.
-- [cheap-waits.md](cheap-waits.md): a checkpoint that a driver waits for reads again only what is new, and is not called saved.
+- [cheap-waits.md](cheap-waits.md): a checkpoint that a driver waited for read again only what was new. It has been removed.
 - [checkpoints-at-imposed-waits.md](checkpoints-at-imposed-waits.md): a checkpoint is put off past a wait that the script did not make, since it could hold a blow-up.
 - [disks-of-one-host.md](disks-of-one-host.md): `stencil up` uses the disks that it is given, as zones, and takes none unasked.
 - [zones.md](zones.md): no pack has all its copies in one zone, or only on preemptible machines.
