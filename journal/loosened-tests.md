@@ -68,3 +68,10 @@ An independent tester (a model) read these. The simulator's saves, both scripted
 - `spread.rs` bounds the load of the three main sets only, since the others are choices and carry no fixed share.
 - `transfer.rs` no longer bounds the copies on real stores from above, since a late one is sent twice. `routing.rs` wants exactly three where none is late.
 - The test of the ring's balancing went with that code, and has no successor.
+
+## With rows that are added once
+
+`test_a_log_ends_as_in_a_serial_run`, the paused task with an open log, and the generated histories of files are as strict as at 82057b98 again. The test of a script's logs now compares every line, and not only the set of them.
+Nobody else has checked these changes yet. Plain `stencil recover` is covered by `the_cluster_is_recovered_from_one_log` in the fault tests.
+
+The listed losses and wrong answers were then run again: 74 expected failures of the Python tests, and 14 scripts. All still show. Those of MPI, of accounts and of the controllers' log were not run.

@@ -19,6 +19,7 @@ Rows of a table then repeated with no message, and a woken task could add to a l
 - Another program's line in the midst of a task leaves no gap. 82057b98 counted bytes to see that, and kept the end aside when it could not. Now the end is always kept, among the user's marks. Beside the log, as at first, it made the folder differ from a serial run's.
 - For a log that is open, the preloaded library asks the worker before a task's first write, and again after 0.1 s. If the task is committed or lost, the descriptor leads to `/dev/null` until the task ends.
   The cut waits for 0.2 s after its attempt began, by when every earlier answer has lapsed.
+- The records at first counted zeros, which a power cut leaves in place of an unsynced one, as a committed task's. Four of nine tests of power cuts then repeated rows.
 - A worker whose kernels keep a log open loads them again after a rollback, since they may remember a header that has been cut off.
 
 ## Reruns and resumes

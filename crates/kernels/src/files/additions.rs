@@ -86,12 +86,13 @@ fn cut(path: &Path, context: &Context) -> io::Result<()> {
     context.outwait_earlier_attempts();
     let (len, bytes) = (length(path), fs::read(records)?);
     let numbers = Vec::from_iter(bytes.as_chunks().0.iter().map(|&it| u64::from_le_bytes(it)));
-    let all: &[Record] = numbers.as_chunks().0;
+    // A power cut can leave zeros in place of a last record that was not synced.
+    let all = Vec::from_iter(numbers.as_chunks().0.iter().copied().filter(|&it| it != [0; 4]));
     if all.iter().any(|it| it[0] == u64::from(lineage.attempt)) {
         return Ok(());
     }
     context.confirm(Duration::ZERO)?;
-    if let Some(start) = start_of_undone(all, context.committed(), len) {
+    if let Some(start) = start_of_undone(&all, context.committed(), len) {
         let mut log = File::options().read(true).write(true).open(path)?;
         let kept = log.seek(SeekFrom::Start(if start == ABSENT { 0 } else { start }))?;
         if kept < len {
