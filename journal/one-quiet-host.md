@@ -28,13 +28,17 @@ Commit 80b0278 did not read its copies back, which halves a save's traffic to th
 | 3,700 steps, against f331675c, which has these changes: goodput | 0.844, 0.907, 0.821 | 0.928, 0.870, 0.853 |
 | ...charged to `control`, % | 5.4, 3.5, 7.0 | 2.3, 3.3, 0.7 |
 | ...the first save, s | 31, 24, 32 | 26, 35, 16 |
+| 1,750 steps with a cap of 30 s, against e40ef98a: goodput | 0.477, 0.557, 0.475 | 0.450, 0.531, 0.474 |
+| ...its one save, s | 41, 29, 43, partly beside the job | 38, 25, 30, all paused |
 
-Other tenants held up the host in the third pair of 3,700 steps. The changes were not timed apart. The row with a cap of 30 s, in which [pieces seemed slower](saves-in-pieces.md#on-one-host), was not timed again.
+Other tenants held up the host in the third pair of 3,700 steps. The changes were not timed apart.
+
+**With a cap of 30 s, today's code is still up to 6% slower in each pair.** Its saves were shorter, so [pieces](saves-in-pieces.md#on-one-host) are not the cause. But 82057b98 began its first save beside the job, and so ran for about 10 s of it.
 
 ## What stands in the way of 0.95
 
 - **With no save at all the job gets 0.95.** Its steps take 20.3 ms against 19.7, and it needs 1 s to start. So the aim leaves nothing for saves in a run of this length.
-- **The disk.** A save writes 18 GB and reads them back, which took 12 to 35 s on these hosts. Above 30 s two saves do not fit in the cap, and the job must stand still for some of each.
+- **The disk.** A save writes 18 GB and reads them back, which took 12 to 38 s on these hosts. Above 30 s two saves do not fit in the cap, and the job must stand still for some of each.
 - **A cheap save of 26 s beside the job makes it pause for the next,** since that is over 0.4 of the cap. The save had cost 4% of the time, and pauses cost 18. We tried a limit of half the cap once the cost is measured.
   Saves then follow each other with no gap, which [the schedule promises not to do](pausing.md), so it was not kept.
 - **The horizon may use only a quarter of the room that the cap has left.** So it shrinks towards the end of a long save, when the log is still slow.
