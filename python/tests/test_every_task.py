@@ -180,6 +180,38 @@ def test_a_write_through_a_kept_pointer_to_an_input(
             job.launch(kernels.step, u if reads_it else v)
 
 
+FILLS_AN_INPUT = f"""
+#include <sys/stat.h>
+#include <unistd.h>
+#include "stencil.h"
+static double *kept;
+int step(stencil_task *task) {{
+  *(kept = stencil_write(task, 0, STENCIL_F64, 1).data) += 1;
+  return STENCIL_OK;
+}}
+int look(stencil_task *task) {{
+  double *u = stencil_read(task, 0, STENCIL_F64, 1).data;
+  if (task->iteration == {LATE}) {{ (void)!CALL; (void)!access("/nonesuch", 0); }}
+  return STENCIL_OK;
+}}
+"""
+
+
+@pytest.mark.parametrize(
+    "call", ["getcwd((void *)u, 4000)", 'stat("/", (void *)u)', 'stat("/", (void *)kept)']
+)
+def test_a_system_call_on_an_input_that_could_be_sealed(
+    one_core: Path, tmp_path: Path, call: str
+) -> None:
+    (tmp_path / "k.c").write_text(FILLS_AN_INPUT.replace("CALL", call))
+    kernels = stencil.build(tmp_path / "k.c", flags=INSTALLED)
+    with pytest.raises(stencil.JobFailed, match="read-only"), stencil.Job(cluster=one_core) as job:
+        u = job.grid((1 << 18,), tiles=(1,)).field("u")
+        for _ in job.steps(LATE + 3):
+            job.launch(kernels.step, stencil.write(u))
+            job.launch(kernels.look, u)
+
+
 @pytest.mark.parametrize("step", [0, LATE])
 @pytest.mark.parametrize("call", ["read(fileno(file), u, 8)", "fread(u, 8, 2048, file)"])
 def test_an_installed_library_s_read_into_an_input(

@@ -107,12 +107,17 @@ impl Image {
         self.keeps_its_blocks() && restorable::are_all(self.user_imports())
     }
 
+    /// Whether its own code has only system calls whose refusal, on read-only memory, would be noted.
+    pub fn shows_refusals(&self) -> bool {
+        restorable::are_all(self.user_imports()) && !self.user_imports().any(|it| it.starts_with("stat"))
+    }
+
     fn user_imports(&self) -> impl Iterator<Item = &str> {
         self.user_files().flat_map(|(_, elf)| &elf.imports).map(String::as_str)
     }
 
     /// Whether it uses libraries that all instances share, besides those of its languages.
-    fn links_to_installed(&self) -> bool {
+    pub fn links_to_installed(&self) -> bool {
         !self.compared.is_empty()
     }
 

@@ -124,7 +124,9 @@ impl Libraries {
         loaded.insert(hash, library.clone());
         let callable = library.find(&spec.name, config, environment)?;
         let name = spec.name.clone();
-        let guard = Guard::new(role == Role::Worker, library.image.can_be_restored());
+        let (image, shows_refusals) = (&library.image, library.image.shows_refusals());
+        let wants_view = role == Role::Worker && (shows_refusals || !image.links_to_installed());
+        let guard = Guard::new(wants_view, shows_refusals && image.can_be_restored());
         Ok(NativeKernel { name, library, callable, guard, role })
     }
 }
