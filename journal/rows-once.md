@@ -24,6 +24,8 @@ Rows of a table then repeated with no message, and a woken task could add to a l
 
 ## Reruns and resumes
 
+**This part was built and tested, and is held back for its 125 lines,** since the product is at its limit. It is in the branch `bugs-whole`.
+
 Nothing may be cut here. A script may leave out rows while it catches up, its log may hold the traceback of the first run, and a trial from an export must not shorten a finished run's table.
 
 The first version dropped each new line that the earlier run had added. It passed our tests, but [an earlier attempt](putting-the-drivers-files-back.md) had lost rows in just that way:

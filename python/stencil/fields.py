@@ -332,7 +332,7 @@ class TiledField(Field):
             reduce=("sum", "sum"),
         )
         if not job._native.is_in_loop():
-            is_news = not job._native.is_catching_up()
+            is_news = not job.is_catching_up
             total = float(job._native.read(checksum._handle)[0])
             if is_news:
                 tiles = {each: self.index(each) for each in self.grid.partitions}

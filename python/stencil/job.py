@@ -567,7 +567,6 @@ class Job(JobCore):
             output.flush()
         if self._heirs:
             take_inheritance(self)
-        self._drop_repeated_lines()
 
     def _end_by_exit_code(self) -> None:
         """Does all that finishing does but the last step, which the exit code must decide."""

@@ -107,7 +107,6 @@ class _Loop:
             for grid in job._grids:
                 # This declares a topology on first use, which must not lie in skipped steps.
                 _ = grid._neighbours
-        job._drop_repeated_lines()
         self.effects = Effects(native)
         self._graphs = NamedGraphs(job, table := self._around.table(), self._around.inside())
         try:

@@ -1,4 +1,4 @@
-"""Rows that a task or the script appends are there once, whatever is run again."""
+"""Rows that a task appends are there once after a rollback."""
 
 import functools
 import os
@@ -9,9 +9,6 @@ from typing import Any
 
 import pytest
 from support import Cluster, wait_for
-from test_driver_files import drive  # noqa: F401
-from test_rule_for_scripts import script
-from test_skipped_effects import Drive
 from test_task_files import harmed, in_own_folder, lose_workers  # noqa: F401
 
 import stencil
@@ -104,66 +101,3 @@ def test_a_job_that_ends_during_its_replay_keeps_its_rows(harmed: Cluster) -> No
         wait_for(Path(".stencil-stalled").exists)
         lose_workers(harmed, job)
     assert first_words(Path("rows")) == ["head", *"012"]
-
-
-BEFORE = """
-state._Pacer.is_due = lambda _, step: step == 1
-held = open("held", "a")
-held.tell() or print("head", file=held)
-"""
-STEP = """put("rows", step, "a"), put("alike", 7, "a"), print(step, file=held, flush=step < 2)
-    job.launch(lambda step: put("tasks", step, "a"), step)"""
-ANSWER = "held.close() or '', *[''.join(open(it).read().split()) for it in NAMES]"
-WANTED = "01234 77777 head01234 01234"
-
-
-def rows_script(state: str) -> str:
-    names = "NAMES = 'rows', 'alike', 'held', 'tasks'"
-    return script(STEP, BEFORE + names, ANSWER, state)
-
-
-@pytest.mark.parametrize("how", ["python", "run"])
-@pytest.mark.parametrize("state", ["state", "None"])
-def test_a_script_that_is_run_again(drive: Drive, how: str, state: str) -> None:  # noqa: F811
-    drive(how, rows_script(state), "die4", code=9)
-    drive(how, rows_script(state), "die3", code=9)
-    assert drive(how, rows_script(state))[0] == f"0  {WANTED}"
-
-
-@pytest.mark.parametrize("has_finished", [False, True])
-def test_a_resume_from_an_export_that_its_job_has_passed(
-    drive: Drive,  # noqa: F811
-    cluster: Cluster,
-    tmp_path: Path,
-    has_finished: bool,
-) -> None:
-    text = (
-        rows_script("state")
-        .replace("step == 1", "step <= 2")
-        .replace('"alike", 7', '"alike", -step')
-    )
-    drive("run", text, "die2", code=9)
-    cluster.run("export", tmp_path.name, tmp_path / "export")
-    drive("run", text, *["die4"] * (not has_finished), code=0 if has_finished else 9)
-    has_finished or cluster.run("cancel", tmp_path.name)
-    cluster.run("resume", tmp_path / "export")
-    assert drive("run", text)[0] == "0  01234 0-1-2-3-4 head01234 01234"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Appended rows repeat")
-def test_so_are_rows_that_hold_the_time(drive: Drive) -> None:  # noqa: F811
-    text = script("put('rows', time.time(), 'a')", "", "len(open('rows').readlines())", "None")
-    drive("run", text, "die3", code=9)
-    assert drive("run", text)[0] == "0 5"
-
-
-@pytest.mark.parametrize("state", ["state", "None"])
-def test_a_script_that_leaves_rows_out_while_it_catches_up_loses_none(
-    drive: Drive,  # noqa: F811
-    state: str,
-) -> None:
-    before = "state._Pacer.is_due = lambda _, step: step == 1\nheld = open('rows', 'a', 1)"
-    body = "job.is_catching_up or print(7, file=held)"
-    text = script(body, before, "len(open('rows').readlines())", state)
-    drive("run", text, "die3", code=9)
-    assert drive("run", text)[0] == "0 5"

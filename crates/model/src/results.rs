@@ -89,14 +89,6 @@ impl ExportedResults {
         }
     }
 
-    /// The logs of tasks, each with its length at the export.
-    pub fn logs_of_tasks(&self) -> impl Iterator<Item = (&str, u64)> {
-        self.makers.iter().filter_map(|(path, maker)| match *maker {
-            Maker::Tasks { version: Some(Version::File { len }), .. } => Some((&**path, len)),
-            _ => None,
-        })
-    }
-
     /// Whether `path` is one of them, which the resume does not make again.
     pub fn names(&self, path: &str) -> bool {
         self.maker_of(path).is_some_and(|it| it != Maker::Driver)

@@ -57,7 +57,7 @@ pub fn trim_torn_end(path: &Path) {
 }
 
 /// Text in any 8-bit encoding has no control bytes but those from bell to return, and escape.
-pub fn is_text(bytes: &[u8]) -> bool {
+fn is_text(bytes: &[u8]) -> bool {
     !bytes.iter().any(|it| matches!(it, 0..=6 | 14..=26 | 28..=31))
 }
 

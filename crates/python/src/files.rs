@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::OsString;
-use std::ops::DerefMut;
+use std::ops::{Deref, DerefMut};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
@@ -380,9 +380,7 @@ pub fn access(name: &str) -> PyResult<FileAccess> {
 ///
 /// The observer takes the locks of [`Files`] and of every job. A thread that reported a use while it
 /// held one would wait for ever, so those locks are only handed out in this.
-#[derive(derive_more::Deref)]
 pub struct Unobserved<G> {
-    #[deref(forward)]
     guard: G,
     was_paused: bool,
 }
@@ -396,6 +394,14 @@ impl<G> Unobserved<G> {
 impl<G> Drop for Unobserved<G> {
     fn drop(&mut self) {
         set_paused(self.was_paused);
+    }
+}
+
+impl<G: Deref> Deref for Unobserved<G> {
+    type Target = G::Target;
+
+    fn deref(&self) -> &G::Target {
+        &self.guard
     }
 }
 

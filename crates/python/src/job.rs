@@ -706,10 +706,6 @@ forward! { at_once:
     note_difference(text: String);
     may_be_repeating() -> bool;
     note_output(folder: String);
-    expects_repeated_lines() -> bool;
-    drop_repeated_lines();
-    expect_repeated_lines(log: &str, start: u64);
-    tell_if_catching_up() -> bool;
     is_read_by_tasks(path: &str) -> bool;
     is_changed_by_tasks(path: &str) -> bool;
     id() -> Option<u64> = |job| job.id().map(|id| id.0);

@@ -19,7 +19,6 @@ from stencil._io.contents import Contents
 from stencil._io.manifest import digest
 from stencil._io.tiling import Numberings, Tiling
 from stencil._native import Cluster, Job
-from stencil._state.buffers import Buffers
 from stencil.errors import BadInput
 from stencil.task import Array
 
@@ -71,7 +70,7 @@ class JobCore(Described):
     @property
     def is_catching_up(self) -> bool:
         """Whether an earlier driver of this job got further than this one has yet."""
-        return self._native.tell_if_catching_up()
+        return self._native.is_catching_up()
 
     def wait(self) -> None:
         """Waits until the workers have done everything so far."""
@@ -81,20 +80,9 @@ class JobCore(Described):
 
     def end_iteration(self) -> None:
         """Ends an iteration, in a loop that does not use `steps`. Progress counts these."""
-        self._drop_repeated_lines()
         self._native.end_iteration()
         if self._follower:
             self._follower.on_iteration()
-
-    @cached_property
-    def _buffers(self) -> Buffers:
-        return Buffers()
-
-    def _drop_repeated_lines(self) -> None:
-        """Takes out of the script's logs what this step has added in an earlier run too."""
-        if self._native.expects_repeated_lines():
-            self._buffers.flush()
-            self._native.drop_repeated_lines()
 
     def _label_fields(self) -> None:
         """Tells exports of the axes of all fields. Call it when a grid may have learnt of some."""

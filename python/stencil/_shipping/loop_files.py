@@ -103,7 +103,6 @@ class LoopFiles:
                     continue
                 if (size := file_contents.size(path)) >= length:
                     self._is_log[path] = True
-                    self._job.expect_repeated_lines(path, length)
                 elif path == first and self._is_same_file(path, inode):
                     self._job.refuse(
                         f"`{path}` has {size:,} bytes, but had {length:,} after the steps that "

@@ -10,7 +10,6 @@ mod known;
 mod marks;
 mod names;
 mod notes;
-mod repeats;
 mod reruns;
 mod rule;
 mod spared;
@@ -30,7 +29,6 @@ pub use self::access::FileAccess;
 use self::access::Stamp;
 use self::known::Known;
 use self::marks::Stores;
-use self::repeats::Repeater;
 pub use self::spared::Spared;
 pub use self::trail::{EarlyUses, TrailUse};
 pub use self::watch::FileWatch;
@@ -132,8 +130,6 @@ impl Files {
 
     pub(super) fn on_skipped(&mut self) {
         self.has_skipped = true;
-        // The restart point says which of the script's lines follow the skipped steps.
-        self.watch.trail.with_repeats(|it| it.0.retain(|_, it| it.by == Repeater::ResumedTasks));
     }
 
     pub(super) fn on_finished(&self) {
@@ -198,9 +194,6 @@ impl Job {
             [READ, LOG].into_iter().for_each(|kind| stores.clear(kind));
             watch.trail.open(stores.clone(), past.logged > StatementId::default());
             self.files.stores = Some(stores);
-            if !self.is_catching_up() {
-                watch.expect_exported_logs();
-            }
         }
         watch.rule.lock().unheard_since_ms = early.unheard_since_ms;
         for &(ref path, how, found) in &early.uses {
@@ -414,7 +407,6 @@ impl Job {
         self.review_exported_results();
         let files = &mut self.files;
         files.may_be_running = false;
-        files.watch.trail.with_repeats(|it| it.take_out(true, false));
         if std::mem::replace(&mut files.ordered_until, files.known.until) < files.known.until {
             self.note(FileNote::Barrier);
         }

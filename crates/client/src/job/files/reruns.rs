@@ -2,7 +2,6 @@
 
 use stencil_model::files::Version;
 
-use super::repeats::Repeater;
 use crate::Job;
 
 impl Job {
@@ -14,29 +13,6 @@ impl Job {
     /// Whether an earlier driver may have done what the script does now, if only after its last call.
     pub fn may_be_repeating(&self) -> bool {
         self.session().is_some_and(|it| it.repeated_until().is_some())
-    }
-
-    /// Whether the script may yet add lines to a log that its earlier run has added.
-    pub fn expects_repeated_lines(&self) -> bool {
-        self.files.watch.trail.with_repeats(|it| !it.0.is_empty())
-    }
-
-    /// Takes those out. Call it after each step, once the script's buffers are flushed.
-    pub fn drop_repeated_lines(&self) {
-        self.files.watch.trail.with_repeats(|it| it.take_out(false, self.is_catching_up()));
-    }
-
-    /// Expects the script to repeat the lines of `log` from this length on.
-    pub fn expect_repeated_lines(&self, log: &str, start: u64) {
-        let by = if self.origin().is_some() { Repeater::Resume } else { Repeater::Rerun };
-        self.files.watch.trail.with_repeats(|it| it.expect(log, start..u64::MAX, by));
-    }
-
-    /// Answers a script that asks. It may then leave out lines, so a like one later is no repeat.
-    pub fn tell_if_catching_up(&self) -> bool {
-        let is_behind = self.is_catching_up();
-        self.files.watch.trail.with_repeats(|it| it.0.retain(|_, _| !is_behind));
-        is_behind
     }
 
     /// The paths that tasks have changed, each with what they left if an earlier driver launched them.

@@ -18,7 +18,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::access::{FileAccess, Found};
 use super::marks::Stores;
 use super::names::Names;
-use super::repeats::{Repeater::Rerun, Repeats};
 
 /// Only so many paths are followed.
 const PATHS_MAX: usize = 1 << 16;
@@ -86,7 +85,6 @@ struct OpenTrail {
     read: BTreeSet<String>,
     /// Whether the last of those has only been named by a library, which may yet make it anew.
     is_only_opened: bool,
-    repeats: Repeats,
     /// What the rerun does that it may not.
     conflict: Option<String>,
 }
@@ -120,10 +118,6 @@ impl Trail {
         Some(action(self.open.lock().as_mut()?, self.moment()))
     }
 
-    pub fn with_repeats<T: Default>(&self, action: impl FnOnce(&mut Repeats) -> T) -> T {
-        self.with_open(|open, _| action(&mut open.repeats)).unwrap_or_default()
-    }
-
     /// Notes that the script has made a folder or removed a name, or has failed to. Returns whether an
     /// earlier driver did so at this moment.
     pub fn after_naming(&self, path: &str, is_made: bool, has_failed: bool) -> bool {
@@ -140,7 +134,6 @@ impl Trail {
 
     pub fn before_use(&self, path: &str, how: TrailUse, found: Found) {
         self.with_open(|open, now| {
-            open.follow_log(path, how, found, now);
             let conflict = open.follow_restart_file(path, how, now);
             let conflict = open.before_use(path, how, found.len.is_some(), now).or(conflict);
             open.conflict = open.conflict.take().or(conflict);
@@ -214,21 +207,6 @@ impl OpenTrail {
             });
         }
         None
-    }
-
-    /// Notes how long a log was when the job first added to it, or uses that note.
-    fn follow_log(&mut self, path: &str, how: TrailUse, found: Found, now: u64) {
-        if how > TrailUse::Of(FileAccess::Add) && how <= TrailUse::Of(FileAccess::Remove) {
-            self.repeats.0.remove(path);
-        } else if how == TrailUse::Of(FileAccess::Add) && !self.changed.contains(path) {
-            let (stores, len) = (&self.stores, found.len.unwrap_or(0));
-            match stores.get("length", path) {
-                None => stores.save("length", path, &[len, now]),
-                Some([start, then]) if now <= then => self.repeats.expect(path, start..len, Rerun),
-                // This driver has skipped some of the additions.
-                Some(_) => {}
-            }
-        }
     }
 
     fn before_use(

@@ -11,7 +11,6 @@ use stencil_model::{DriverUse, folder_of};
 use stencil_protocol::client::{ResultKind, Results, folders_above};
 
 use super::access::{FileAccess, Found, Stamp};
-use super::repeats::Repeater;
 use super::rule::Rule;
 use super::trail::{Trail, TrailUse};
 
@@ -166,13 +165,6 @@ impl FileWatch {
         });
         *self.exported_results.lock() = exported.collect();
         *self.results.lock() = results;
-    }
-
-    /// Expects tasks to add again what the exported job's added to their logs after the export.
-    pub(super) fn expect_exported_logs(&self) {
-        for (log, len) in self.exported_results.lock().logs_of_tasks() {
-            self.trail.with_repeats(|it| it.expect(log, len..u64::MAX, Repeater::ResumedTasks));
-        }
     }
 
     pub(super) fn release_results(&self) {
