@@ -2,6 +2,7 @@
 
 import functools
 import os
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -59,6 +60,37 @@ def run_and_harm(cluster: Cluster, tiles: int, kernel: Any, rounds: int = 0) -> 
                 loop.until(count >= rounds)
         harming.result()
         u.fetch()
+
+
+def test_what_another_adds_long_after_a_lost_task_s_row_stays(harmed: Cluster) -> None:  # noqa: F811
+    def kernel(task: Any) -> None:
+        add_row("reopened", "rows", str(task.iteration))
+        task.iteration == 2 and stall_once()
+
+    def add_and_harm() -> None:
+        wait_for(Path(".stencil-stalled").exists)
+        subprocess.run("sleep 2; echo other >>rows", shell=True, check=True)
+        lose_workers(harmed, job)
+
+    with ThreadPoolExecutor() as pool, stencil.Job(cluster=harmed.folder) as job:
+        harming, u = pool.submit(add_and_harm), job.grid((4,), (1,)).field("u")
+        for _ in job.steps(4):
+            job.launch(kernel, TASK)
+        harming.result()
+        u.fetch()
+    assert first_words(Path("rows"))[:5] == ["head", *"012", "other"]
+
+
+@pytest.mark.parametrize("how", ["reopened", "kept"])
+def test_a_lost_task_s_late_row_is_still_its_own(harmed: Cluster, how: str) -> None:  # noqa: F811
+    def kernel(task: Any, _: int) -> None:
+        add_row(how, "rows", f"{task.iteration}a")
+        time.sleep(2 * (task.iteration == 2))
+        add_row(how, "rows", f"{task.iteration}b")
+        task.iteration == 2 and stall_once()
+
+    run_and_harm(harmed, 1, kernel)
+    assert first_words(Path("rows")) == ["head", *(step + it for step in "0123" for it in "ab")]
 
 
 @pytest.mark.parametrize("how", ["reopened", "kept", "shell"])

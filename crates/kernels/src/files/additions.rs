@@ -13,6 +13,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
 use stencil_model::files::Lineage;
 use stencil_paths::stores::if_there;
 
@@ -29,14 +30,22 @@ const ABSENT: u64 = u64::MAX;
 /// Stands for the second length in the record of a task that has only begun.
 const UNFINISHED: u64 = u64::MAX - 1;
 
+/// A task touches its records just before it writes. A change this much later is not its own.
+const WRITE_DELAY_MAX: Duration = Duration::from_secs(1);
+
 /// The logs to which one task has begun to add, each with its length before that.
 #[derive(Default)]
 pub struct Additions(BTreeMap<PathBuf, u64>);
 
 impl Additions {
-    /// Call it before the task adds to `log`.
+    /// Call it before the task adds to `log`, and again if it adds more later.
     pub fn begin(&mut self, log: &Path, context: &Context) {
-        if !(self.0.contains_key(log) || context.is_committed()) {
+        if let Some((records, _)) = self.0.get(log).and_then(|_| records_of(log, context)) {
+            // Unlike a time that we chose, this is by the file system's clock, as the log's is.
+            let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+            let times = Timestamps { last_access: now, last_modification: now };
+            _ = utimensat(CWD, records, &times, AtFlags::empty());
+        } else if !context.is_committed() {
             let start = *self.0.entry(log.into()).or_insert(length(log));
             // Without the record, lines repeat but none is lost. So a full disk is no error.
             _ = record(log, [start, UNFINISHED], context);
@@ -92,7 +101,9 @@ fn cut(path: &Path, context: &Context) -> io::Result<()> {
         return Ok(());
     }
     context.confirm(Duration::ZERO)?;
-    if let Some(start) = start_of_undone(&all, context.committed(), len) {
+    let own_until = file.metadata()?.modified()? + WRITE_DELAY_MAX;
+    let is_own = |_: &u64| path.metadata().and_then(|it| it.modified()).is_ok_and(|it| it <= own_until);
+    if let Some(start) = start_of_undone(&all, context.committed(), len).filter(is_own) {
         let mut log = File::options().read(true).write(true).open(path)?;
         let kept = log.seek(SeekFrom::Start(if start == ABSENT { 0 } else { start }))?;
         if kept < len {
