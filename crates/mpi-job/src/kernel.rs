@@ -63,11 +63,11 @@ struct Ranks {
     is_live: AtomicBool,
     here: Mutex<BTreeMap<u32, Weak<SharedProcess>>>,
     /// The latest iteration to be run.
-    latest: Mutex<Option<(Iteration, Outcome)>>,
+    latest: Mutex<Option<(Iteration, Stepped)>>,
 }
 
 /// Whether the program ended in an iteration, and for how long the ranks ran.
-type Outcome = Result<(bool, Duration), Failure>;
+type Stepped = Result<(bool, Duration), Failure>;
 
 /// `None` for a rank that had ended when it was saved.
 type SharedProcess = Mutex<Option<Process>>;
@@ -233,7 +233,7 @@ impl Ranks {
     }
 
     /// Runs all this worker's ranks through the iteration.
-    fn advance(&self, task: &Task<'_>, order: Order, peers: &mut dyn Peers) -> Outcome {
+    fn advance(&self, task: &Task<'_>, order: Order, peers: &mut dyn Peers) -> Stepped {
         let worker_of = |id| (id != task.partition).then(|| peers.worker_of(id)).flatten();
         let workers = Vec::from_iter((0..self.host.program.ranks).map(PartitionId).map(worker_of));
         let local = (0..).zip(&workers).filter(|(_, worker)| worker.is_none());
