@@ -25,7 +25,7 @@ acknowledge_at_two_copies() {
     plant checkpoint/src/inventory/copies.rs '>= COPIES' '>= 2'
     plant checkpoint/src/inventory/mod.rs 'safety_with(manifest, COPIES)' 'safety_with(manifest, 2)'
     plant checkpoint/src/inventory/mod.rs 'fewest as u32' '3'
-    plant checkpoint/src/inventory/mod.rs '(!agrees)' '(agrees && !agrees)'
+    plant checkpoint/src/inventory/copies/testing.rs '(!agrees)' '(agrees && !agrees)'
     plant checkpoint/src/inventory/verify.rs '>= COPIES' '>= 2'
     plant checkpoint/src/inventory/confirmation.rs '>= COPIES' '>= 2'
     plant checkpoint/src/inventory/confirmation.rs 'Enough(fewest)' 'Enough(fewest.max(3))'
