@@ -231,7 +231,7 @@ These replace much of what the entries above say about capture, machines and fil
 - [one-command-for-the-main-job.md](one-command-for-the-main-job.md): a cluster for each run, a machine that cuts itself off, and a reference that holds no state.
 - [sick-machines-on-one-host.md](sick-machines-on-one-host.md): stand-ins for shared machines, and how near they come.
 - [main-job-on-machines.md](main-job-on-machines.md): the headline, the full-size job, the ocean and the ring on separate machines.
-- [three-terabytes.md](three-terabytes.md): what is unknown about 3 TB on 1,200 workers, and what a run would cost.
+- [three-terabytes.md](three-terabytes.md): 1.49 TB on 497 workers, where its time went, and what is still unknown about 3 TB.
 - [short-tasks.md](short-tasks.md): a trace of every short task: a race between idle cores, a repeated exchange and the driver's turns; why no static schedule was built.
 - [small-ocean.md](small-ocean.md): why the one-degree ocean is slower than MPI, and five rules for idle cores that did not clearly help.
 - [last-sweeps.md](last-sweeps.md): 28,000 new seeds, and the repros of earlier bugs.

@@ -59,7 +59,7 @@ and the work on sick machines, saves and shared clusters could not have landed w
 | A task's draft can stand for a whole folder that it clears with `shutil.rmtree` | The refusal of `to_zarr(mode="w")` in a second run or a resume |
 | The script may save over a file that it read only as it started | The refusal at the end of a second run |
 
-The reruns' part of the first is held back for its lines, in the branch `bugs-whole`. With it, twelve of the thirteen bugs are gone by our own count, one of them only for exact rows. No independent tester has counted again.
+The reruns' part of the first [lost rows, and was taken out](rows-once.md#reruns-and-resumes-built-and-taken-out). So eleven of the thirteen bugs are gone by our own count, which is still one short of the bar. No independent tester has counted again.
 
 Both late refusals now run, since neither could be made earlier. A first run cannot tell `if exists(restart): load` from `if not exists(result): compute`, and a first `to_zarr` finds nothing to remove.
 A restart file's rerun is refused, as at de666aec, if the driver dies between the save and the job's end. That costs only the choice between the two versions.

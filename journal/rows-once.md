@@ -22,7 +22,13 @@ Rows of a table then repeated with no message, and a woken task could add to a l
 - The records at first counted zeros, which a power cut leaves in place of an unsynced one, as a committed task's. Four of nine tests of power cuts then repeated rows.
 - A worker whose kernels keep a log open loads them again after a rollback, since they may remember a header that has been cut off.
 
-## Reruns and resumes
+- An unfinished task was at first taken to have written all that followed its first row. An independent tester (a model) had a shell add rows while the cluster was down, and a second job add its whole table, and the rollback cut both.
+  Now a task touches its records whenever it asks to write, and a log that changed over a second after that is left uncut.
+
+## Reruns and resumes: built, and taken out
+
+**The rows of a rerun or a resume still repeat.** The design below is in commit 5f2bce77. It took all that the log had gained for the earlier run's own, so where two jobs added equal rows to one table, that tester's rerun ended with 13 rows of 20.
+A Slurm test that counts its runs by equal lines failed with it too. A repeated row is better than a lost one. To be sound, the earlier driver would have to record each span that it adds.
 
 **This part was built and tested, and is held back for its 125 lines,** since the product is at its limit. It is in the branch `bugs-whole`.
 
@@ -37,8 +43,8 @@ equal lines may be new rows, another program's, or the first line of a record wh
 
 ## What remains
 
-- A rerun or a resume repeats rows that differ, such as those with the time, and rows in a log that partitions or programs share. So do a resume with no `State`, a resume whose earlier rows are not all different, a submitted script's own folder, and a rerun of a resume that has not passed the earlier rows yet.
-- While a step is being repeated, the log's length is not a serial run's. An offset that the script takes from it points to a later row once the repeat is dropped.
+- A rerun or a resume repeats the rows of the steps that it repeats.
+- Another program's row is cut with a lost task's if it came before that task's last row, or within a second after it.
 - A task that is paused between its question and its write can still add one buffer. So can a program that has inherited the log's descriptor.
 
 ## Tests

@@ -112,6 +112,12 @@ Tiles that change in every step, and are too small to pay for the interrupts, ar
 Larger tiles pay in the queue instead: the eight tasks of `7ms` make 64 calls at the start of each step, and half of Linux's share is spinning for the lock.
 If a tile's fields lay side by side, one call could serve several, and `7ms` would need a quarter of them. We did not build that.
 
+## System calls that Linux refuses
+
+Linux refuses a system call on read-only memory with no signal. An independent tester (a model) showed that `stat`, `getcwd`, `aio_read` and a thread's `read` then passed in a library that links to an installed one, where 82057b98 gave writable inputs and failed the job.
+Such a library again gets writable inputs, unless its own code imports only functions whose refusal is noted. No library that imports `stat` gets seals.
+Writable inputs for all of them would be simpler, but [a kept pointer could then change another tile unseen](bugs/kept-pointer-to-an-input.md). So one case that 82057b98 caught remains: an installed library's own call other than a read, outside the audited tasks.
+
 ## What is still missed
 
 In a library with no twin, three writes through a kept pointer are unseen if their target is not sealed: to another tile, to a field that the task lacks, and one that is undone. 82057b98 missed them always.

@@ -171,3 +171,43 @@ A typical step took 67 ms against 90, and saves 28 to 38 s against 27 to 83.
 - **Those two [moves at a pause](moves-by-reference.md) took 7.9 and 7.3 s,** for 91 and 189 tiles. That is far from free, but the last stopping move off sick machines took 18 s.
 
 So the first things to mend are how the policy learns from restarts that follow each other, and that it can take back all its sick machines at once.
+
+## On a calm day, with one forecast
+
+**The question.** Does [the mended policy](forecasting-a-choice.md) start again only once on real machines, and is the row with 16 MiB a tile still slower than in 80b0278? Stand-ins cannot say, since their noise does not depend on their load.
+
+Commit 45559ca8 took turns with the others on 32 shared virtual machines, with 29 workers. Every run gave the reference's digest. **The machines were calm:** 1% of their CPU was stolen during steps, against 11% on earlier days. So these runs say little about sick machines.
+
+| The main job, seed 311, one pair | 82057b98 | Now |
+|---|---|---|
+| It took, s | 257 | 230 |
+| **Goodput** | 0.329 | **0.367** |
+| The limit: the measured tasks, and the saves at the rate of the fastest, s | | 130 with pauses, or 96 |
+| A step between saves: typical, and the slowest 1%, ms | 31, 68 | 33, 62 |
+| Saves, s | 21, 27, 30 | 19, 20, and one that the failure ended |
+| No new commit around the failure, s | 63 | 45 |
+
+The ratio is **1.11,** and the run took 1.8 times its limit with pauses. It was too quick for the three saves that the row asks for. It started again once, after 2 s, and left no machine out.
+
+| Phase, in seconds | Half had finished | 90% | The last | Acknowledged | Why the last were last |
+|---|---|---|---|---|---|
+| Save 1 | 16.9 | 17.8 | 17.8 | 18.7 | No tail |
+| Save 2 | 18.2 | 18.9 | 19.1 | 19.6 | No tail |
+| Recovery | 1.6 | 2.1 | 2.2 | | No tail |
+
+| Share of all cores, by `stencil why` | Computing | Sending | Stolen | Waiting | For what |
+|---|---|---|---|---|---|
+| Steps | 61% | 5% | 1% | **33%** | Halos and sums. The busiest worker needed only 23 to 29 ms of a step's 33 |
+| Saves | 2% | 86 to 89% | 3 to 4% | 5 to 9% | Links |
+
+Of the 230 s, tasks needed 85 and the two pauses 38. The failure cost 45, most of it in repeating 932 steps, and the rest was waiting within steps.
+
+| 16 MiB a tile, a save every 20 s, seeds 321 to 323 | Goodput | Median ratio of now to it | Wanted |
+|---|---|---|---|
+| 80b0278 | 0.539, 0.505, 0.544 | 1.16 | 1.5 |
+| 82057b98 | 0.498, 0.508, 0.538 | 1.18 | 2 |
+| Now | **0.625, 0.600, 0.630** | | |
+
+On such a day those ratios do not exist: twice 82057b98's goodput would exceed 1. The runs took 1.6 to 1.7 times the time of their tasks alone. They lasted about 39 s and had one save, where the slower ones mostly had two, which is part of their gain.
+
+[On 497 machines](three-terabytes.md), steps wait for an uneven placement, and saves have almost no tail.

@@ -102,7 +102,8 @@ fn cut(path: &Path, context: &Context) -> io::Result<()> {
     }
     context.confirm(Duration::ZERO)?;
     let own_until = file.metadata()?.modified()? + WRITE_DELAY_MAX;
-    let is_own = |_: &u64| path.metadata().and_then(|it| it.modified()).is_ok_and(|it| it <= own_until);
+    let is_own =
+        |_: &u64| path.metadata().and_then(|it| it.modified()).is_ok_and(|it| it <= own_until);
     if let Some(start) = start_of_undone(&all, context.committed(), len).filter(is_own) {
         let mut log = File::options().read(true).write(true).open(path)?;
         let kept = log.seek(SeekFrom::Start(if start == ABSENT { 0 } else { start }))?;

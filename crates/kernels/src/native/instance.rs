@@ -109,7 +109,8 @@ impl Image {
 
     /// Whether its own code has only system calls whose refusal, on read-only memory, would be noted.
     pub fn shows_refusals(&self) -> bool {
-        restorable::are_all(self.user_imports()) && !self.user_imports().any(|it| it.starts_with("stat"))
+        restorable::are_all(self.user_imports())
+            && !self.user_imports().any(|it| it.starts_with("stat"))
     }
 
     fn user_imports(&self) -> impl Iterator<Item = &str> {
