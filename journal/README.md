@@ -252,3 +252,4 @@ These replace much of what the entries above say about capture, machines and fil
 - [putting-the-drivers-files-back.md](putting-the-drivers-files-back.md): an attempt that lost the data of sound scripts, and was undone.
 - [loosened-tests.md](loosened-tests.md): an independent reading of seven changes to tests, and which are still less strict.
 - [testing-seals-and-shells.md](testing-seals-and-shells.md): an independent test of sealed inputs, MPI clocks and shell commands; two silent wrong answers, both mended.
+- [testing-halos-reads-and-rows.md](testing-halos-reads-and-rows.md): an independent test of kept halos, reading ahead and logs, and a reading of the tests that were changed.

@@ -55,7 +55,7 @@ and the work on sick machines, saves and shared clusters could not have landed w
 
 | Change | What it ends |
 |---|---|
-| [Each row is added once](rows-once.md) | "Appended rows repeat" after a rollback, "Late lines in a log", and the rest of "Log that is held open". "Rerun repeats a change to a file" is gone for rows that a rerun repeats exactly |
+| [Each row is added once](rows-once.md) | "Appended rows repeat" after a rollback, "Late lines in a log", and the rest of "Log that is held open". |
 | A task's draft can stand for a whole folder that it clears with `shutil.rmtree` | The refusal of `to_zarr(mode="w")` in a second run or a resume |
 | The script may save over a file that it read only as it started | The refusal at the end of a second run |
 

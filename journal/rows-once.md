@@ -22,6 +22,7 @@ Rows of a table then repeated with no message, and a woken task could add to a l
 - The records at first counted zeros, which a power cut leaves in place of an unsynced one, as a committed task's. Four of nine tests of power cuts then repeated rows.
 - A worker whose kernels keep a log open loads them again after a rollback, since they may remember a header that has been cut off.
 
+- An observer that did not know the new question answered no. So a submitted command that was run again, and any other process that must be observed outside a task, silently lost all that it added to a log. `test_submitted_commands.py` showed it, and the default answer is now yes.
 - An unfinished task was at first taken to have written all that followed its first row. An independent tester (a model) had a shell add rows while the cluster was down, and a second job add its whole table, and the rollback cut both.
   Now a task touches its records whenever it asks to write, and a log that changed over a second after that is left uncut.
 
@@ -29,8 +30,6 @@ Rows of a table then repeated with no message, and a woken task could add to a l
 
 **The rows of a rerun or a resume still repeat.** The design below is in commit 5f2bce77. It took all that the log had gained for the earlier run's own, so where two jobs added equal rows to one table, that tester's rerun ended with 13 rows of 20.
 A Slurm test that counts its runs by equal lines failed with it too. A repeated row is better than a lost one. To be sound, the earlier driver would have to record each span that it adds.
-
-**This part was built and tested, and is held back for its 125 lines,** since the product is at its limit. It is in the branch `bugs-whole`.
 
 Nothing may be cut here. A script may leave out rows while it catches up, its log may hold the traceback of the first run, and a trial from an export must not shorten a finished run's table.
 

@@ -42,10 +42,10 @@ pub trait Handler: Send + 'static {
         false
     }
 
-    /// Hears a notice from the process `pid`. The result matters only for a [`Notice::Message`] and
-    /// a [`Notice::Adding`].
-    fn on_notice(&mut self, _notice: Notice<'_>, _pid: u32) -> bool {
-        false
+    /// Hears a notice from the process `pid`. The result matters only for a [`Notice::Message`], and
+    /// for a [`Notice::Adding`], whose lines are discarded if it is false.
+    fn on_notice(&mut self, notice: Notice<'_>, _pid: u32) -> bool {
+        matches!(notice, Notice::Adding(_))
     }
 }
 

@@ -101,7 +101,7 @@ pub enum Notice<'a> {
     Held(&'a Path),
     /// A log is still open, and is new or has been added to since the last such notice.
     HeldLog(&'a Path),
-    /// A cluster's task is about to write to an open log. If the handler says no, that is discarded.
+    /// A process that must be observed is about to write to an open log. If the handler says no, that is discarded.
     Adding(&'a Path),
     /// A file is about to be mapped so that writes to memory change it.
     Mapped(&'a Path),
